@@ -13,9 +13,17 @@
 
 That is 0.53 of the time, where the aim is a third. The time fell as the gates did, and not as the layers: on one machine the processor binds, and [pairing](told-gates.md) and [shallow sums](shallow-sums.md#where-they-lose) spend more of it to save trips.
 
+With 15,000 firms (`tools/bench 15000 market 42`), the new build was `9310e722`, which has that fix. Again all six cleared the same cents.
+
+| | Seconds | Processor seconds | Gates an invoice | Layers | GB a member | Peak GB |
+|---|--:|--:|--:|--:|--:|--:|
+| Old | 334.6, 325.9, 324.7 | 4,386, 4,228, 4,209 | 271,000 | 128,456 | 23.1 | 2.05 to 2.20 |
+| New | 204.1, 200.1, 192.8 | 2,921, 2,903, 2,805 | 169,000 | 63,091 | 14.6 | 2.22 to 2.36 |
+
 ## At 30 ms and 100 Mbit/s
 
 One night of a fresh `market` without padding, on emulated links, beside a full run of the tests. It equalled its rehearsal, and no committee was replaced. Release 0.2.0 had taken 2,784 s on another such market.
+A second night, with that fix and another market, also took 771 s and equalled its rehearsal. Its members peaked at 1.07 to 1.17 GB, for 1.30 to 1.36.
 
 | Phase | Seconds | Trips, at 15 ms | Bytes, at 12.5 MB/s |
 |---|--:|--:|--:|

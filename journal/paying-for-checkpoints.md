@@ -16,6 +16,8 @@ The log books that loss against the reserve, as it always has, and the next inte
 Members still vote after each step, and compare their conclusions. Three honest wishes end an interval, so liars cannot prolong one. With one honest wish they can end it sooner, but never before 2 s.
 A wish follows from the size of the last checkpoint, the measured link and the log, which are all public. Heartbeats do not depend on intervals, and work earns its time by the tick, so a long interval is no silence.
 
+Another model read this argument only after the change was merged, and found no fault. The liars' campaigns pass with it, but their nights are too small for an interval to be prolonged.
+
 **The price.** Late in a long interval, a healthy committee can absorb a hitch of about 18 s and not 33. And the first crash of a large night loses up to 15 s of work.
 
 ## The options, counted
