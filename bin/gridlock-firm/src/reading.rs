@@ -159,6 +159,11 @@ pub fn files_at(
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
+        references: import
+            .references
+            .iter()
+            .map(|((side, id, number), it)| (key(*side, id, number), it.clone()))
+            .collect(),
         evidence: all,
         has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),

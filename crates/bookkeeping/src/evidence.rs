@@ -26,7 +26,7 @@ pub struct Evidence {
     pub cents: Option<u64>,
     /// The amount of a bank entry, even then.
     pub entry_cents: Option<u64>,
-    /// All that a bank entry says of what it is for.
+    /// All that a bank entry says of what it is for, but for the references of known invoices.
     pub text: String,
     /// Its day of booking or issue.
     pub date: Option<Date>,

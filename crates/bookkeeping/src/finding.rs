@@ -216,6 +216,13 @@ pub enum Problem {
         value = .0.value
     )]
     UnclearText(Question),
+    #[error(
+        "{among} in the series {series} may be credits, so they are left out and lower their accounts. Say once whether they are \
+         debts, on the page or with `gridlock firm meaning {among} series {series} debt` (or `no-debt`)",
+        among = .0.among,
+        series = .0.value
+    )]
+    UnclearSeries(Question),
     #[error("this is a \"{0}\", not an invoice")]
     NotAnInvoice(String),
     #[error("invoice {number} is \"{status}\"")]
@@ -288,6 +295,7 @@ impl Problem {
             | Self::UnknownRepeat(question)
             | Self::SumOrPart(question)
             | Self::UnknownDates(question)
+            | Self::UnclearSeries(question)
             | Self::UnclearText(question) => Some(question),
             _ => None,
         }
@@ -348,6 +356,7 @@ impl Problem {
             }
             Self::Assigned { .. } => ("assigned", LeftOut),
             Self::UnclearText(_) => ("unclear_text", LeftOut),
+            Self::UnclearSeries(_) => ("unclear_series", Warning),
             Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),
             Self::NotApproved { .. } => ("not_approved", LeftOut),
             Self::Settled(_) => ("settled", Note),

@@ -71,6 +71,8 @@ pub struct Import {
     pub also_exported: Vec<Invoice>,
     /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.
     pub respelled: BTreeSet<(String, String)>,
+    /// The side, firm and number of each e-invoice that asks a payment for a reference, with each spelling of that.
+    pub references: Vec<((Side, String, String), String)>,
     /// The ledgers' unallocated credits and payments.
     pub credits: Vec<crate::Credit>,
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.

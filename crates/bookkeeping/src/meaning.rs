@@ -34,6 +34,10 @@ static PAID: WordList = WordList::new(
     "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA SALDATA BETAALD \
      VOLDAAN BETALD BETALT MAKSETTU ZAPŁACONO ZAPŁACONA ZAPLACENO UHRAZENO PLACANO PLACENO FIZETVE ACHITAT",
 );
+/// Means of payment.
+pub(crate) static MEANS: WordList = WordList::new(
+    "CHEQUE CHECK CHQ SCHECK ASSEGNO BACS TRANSFER UBERWEISUNG UEBERWEISUNG VIREMENT BONIFICO TRANSFERENCIA PRZELEW",
+);
 /// As in `Overdue by 3 days`.
 static WHEN: WordList = WordList::new("IN BY ON DAY DAYS TODAY TOMORROW SEIT AM TAG TAGE TAGEN HEUTE");
 static NOT: WordList = WordList::new("NOT NO NON PAS NICHT NIET EJ IKKE EI NIE");
@@ -112,6 +116,21 @@ pub(crate) fn says_paid(word: &str) -> bool {
 
 /// The words of a text such as `Cancelled` or `paid on 3 January`, up to the one that says so.
 pub(crate) fn says_ended(text: &str) -> Option<String> {
+    words_up_to_an_ending(text, |_| false)
+}
+
+/// The same for a note, which may only say that money has moved, or give a means of payment with a number or a day.
+pub(crate) fn says_ended_or_how_paid(note: &str) -> Option<String> {
+    static MOVED: WordList = WordList::new(
+        "TRANSFERRED WIRED REMITTED DEBITED UBERWIESEN UEBERWIESEN ABGEBUCHT EINGEZOGEN VERRECHNET ANGEWIESEN PRELEVE \
+         PRELEVEE ENCAISSE ENCAISSEE BONIFICATO INCASSATO INCASSATA TRANSFERIDO COBRADO COBRADA OVERGEMAAKT NAKAZANO",
+    );
+    words_up_to_an_ending(note, |word| {
+        MOVED.has(word) || (note.contains(char::is_numeric) && MEANS.has(word))
+    })
+}
+
+fn words_up_to_an_ending(text: &str, is_a_further_one: impl Fn(&str) -> bool) -> Option<String> {
     /// Further on, it is part of a description, unless it speaks of a payment.
     const FIRST_WORDS: usize = 2;
     static ENDED: WordList = WordList::new(
@@ -134,7 +153,9 @@ pub(crate) fn says_ended(text: &str) -> Option<String> {
             said.push(word.clone());
             let is_last = || clause.get(at + 1).is_none_or(|it| HOW_OR_WHEN.has(it));
             let is_said = match said.len() {
-                ..=FIRST_WORDS => says_paid(word) || ENDED.has(word) || ENDED.has(&said.concat()),
+                ..=FIRST_WORDS => {
+                    says_paid(word) || is_a_further_one(word) || ENDED.has(word) || ENDED.has(&said.concat())
+                }
                 _ => says_paid(word) && is_last(),
             };
             if is_said {
@@ -146,7 +167,7 @@ pub(crate) fn says_ended(text: &str) -> Option<String> {
 }
 
 /// Where an answer holds. The sides are apart because a debit is a debt on one, and a credit on the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scope {
     /// Rows of payables.
@@ -216,6 +237,8 @@ impl Question {
     pub const MARKS: &str = "marks";
     /// The column that stands for an e-invoice's words. It is a debt if it is open all the same, and payable at once.
     pub const TEXT: &str = "text";
+    /// The column that stands for the letters in a row's number, such as `CN`. If they mark no debt, they mark a credit.
+    pub const SERIES: &str = "series";
 
     /// The question about a type, a status or a sign, with how to answer it.
     pub(crate) fn asked(&self) -> String {

@@ -17,6 +17,8 @@ pub(crate) struct Partners {
     by_name: HashMap<String, BTreeSet<String>>,
     by_account: HashMap<String, BTreeSet<String>>,
     by_reference: HashMap<String, BTreeSet<Identity>>,
+    /// The references that have padding after their check digits.
+    as_written: Vec<(Identity, String)>,
     by_number: HashMap<String, BTreeSet<Identity>>,
     by_amount: HashMap<(Side, u64), BTreeSet<Identity>>,
     amounts: HashMap<Identity, u64>,
@@ -46,6 +48,9 @@ impl Partners {
         for reference in clues.references.iter().filter_map(|it| unpadded(it)) {
             self.by_reference.entry(reference).or_default().insert(identity.clone());
         }
+        let is_padded = |it: &&String| key(it).starts_with("RF") && key(it).get(4..5) == Some("0");
+        self.as_written
+            .extend(clues.references.iter().filter(is_padded).map(|it| (identity.clone(), it.clone())));
     }
 
     fn add_name(&mut self, name: &str, id: &str) {
@@ -71,6 +76,25 @@ impl Partners {
     pub fn numbered(&self, text: &str) -> impl Iterator<Item = &Identity> + use<'_> {
         let asking = unpadded(text).and_then(|it| self.by_reference.get(&it)).filter(|it| it.len() == 1);
         self.by_number.get(&normalise_number(text)).into_iter().chain(asking).flatten()
+    }
+
+    /// Whether an e-invoice asks for this reference, and none has it as its number.
+    pub fn is_only_a_reference(&self, text: &str) -> bool {
+        unpadded(text).is_some_and(|it| self.by_reference.contains_key(&it))
+            && !self.by_number.contains_key(&normalise_number(text))
+    }
+
+    /// Each reference that one invoice alone asks for, bare and as ISO 11649 writes it.
+    pub fn references(&self) -> Vec<(Identity, String)> {
+        let mut all = Vec::new();
+        for (reference, asking) in self.by_reference.iter().filter(|(_, asking)| asking.len() == 1) {
+            let check = 98 - modulo_97(&format!("{reference}RF00"));
+            for spelling in [reference.clone(), format!("RF{check:02}{reference}")] {
+                all.extend(asking.first().map(|it| (it.clone(), spelling)));
+            }
+        }
+        all.extend(self.as_written.iter().filter(|it| self.numbered(&it.1).next().is_some()).cloned());
+        all
     }
 
     pub fn with_amount(&self, side: Side, cents: u64) -> impl Iterator<Item = &Identity> {
@@ -101,4 +125,10 @@ fn unpadded(text: &str) -> Option<String> {
         _ => &text,
     };
     Some(inner.trim_start_matches('0').to_owned()).filter(|it| !it.is_empty())
+}
+
+/// ISO 7064's MOD 97-10, in which A is 10 and Z is 35.
+pub(crate) fn modulo_97(text: &str) -> u32 {
+    let values = text.chars().filter_map(|it| it.to_digit(36));
+    values.fold(0, |rest, value| (rest * if value < 10 { 10 } else { 100 } + value) % 97)
 }

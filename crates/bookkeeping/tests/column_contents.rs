@@ -142,12 +142,17 @@ fn a_sentence_in_any_language_may_say_that_a_row_is_paid() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a note that only says how a bill was paid is passed over")]
 fn a_note_may_say_how_a_row_was_paid() {
-    let found =
-        ["Cheque 100234", "überwiesen am 4.1."].map(|it| read(&settings(), &file(["Notes", "", it, ""])));
-    assert!(
-        found.iter().all(|it| it != "123"),
-        "known bug: a note that only says how a bill was paid is passed over"
-    );
+    let read = |settings: &Settings, note| read(settings, &file(["Notes", "", note, ""]));
+    for note in
+        ["Cheque 100234", "Scheck Nr. 12", "per Überweisung 4.1.", "überwiesen am 4.1.", "wurde abgebucht"]
+    {
+        assert_eq!(read(&settings(), note), "13?", "{note}");
+    }
+    for note in ["Order 100234", "wird abgebucht", "nicht überwiesen", "Please pay by cheque in 30 days"] {
+        assert_eq!(read(&settings(), note), "123", "{note}");
+    }
+    let answered = answered(&file(["Notes", "", "Cheque 100234", ""]), "Cheque");
+    assert_eq!(read(&answered, "Cheque 100235"), "13");
+    assert_eq!(self::read(&settings(), &file(["Cheque no", "", "100234", ""])), "13?");
 }

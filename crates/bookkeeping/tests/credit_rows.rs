@@ -1,7 +1,9 @@
 //! Which rows of an export lower their account.
 
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Field, Firm, Import, Mapping, Settings, Severity, Source, import};
+use gridlock_bookkeeping::{
+    Field, Firm, Import, Mapping, Question, Scope, Settings, Severity, Source, import,
+};
 
 /// Each question is answered: only these values are debts.
 fn answered(file: &str, debts: &[&str]) -> Import {
@@ -239,18 +241,37 @@ fn a_row_whose_number_calls_it_something_else_is_no_debt() {
         assert_eq!(numbered(number), (1, 400), "{number}");
     }
     for number in
-        ["Invoice 7", "TOTAL-7", "GS-7", "CREDITO7", "Miete 01/2027", "Abschlagszahlung 2", "Deposit 1"]
+        ["Invoice 7", "TOTAL-7", "CNC-7", "CREDITO7", "Miete 01/2027", "Abschlagszahlung 2", "Deposit 1"]
     {
         assert_eq!(numbered(number), (2, 0), "{number}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit that only its series marks is read as a debt")]
+fn a_row_in_a_series_of_credits_lowers_its_account_until_the_firm_calls_that_debts() {
+    let read = |rows: &str, answers: &[(&str, bool)]| {
+        let mut settings = Settings::default();
+        for &(series, is_debt) in answers {
+            let (column, value) = (Question::SERIES.to_owned(), series.to_owned());
+            settings.set_meaning(Question { among: Scope::Payables, column, value }, Some(is_debt));
+        }
+        let file = format!("side,counterparty,number,amount\npayable,DE1,1,9.00\npayable,DE1,{rows},4.00");
+        let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+        let import = import(&[Source::new("file", file.into())], firm, &settings);
+        assert_eq!(import.count(Severity::Error), 0);
+        (import.items.len(), import.credits.iter().map(|it| it.cents).sum::<u64>(), import.questions().len())
+    };
+    for number in ["CN-7", "cn7", "GS-7", "2027/CRN/7", "NC 7"] {
+        assert_eq!(numbered(number), (1, 400), "{number}");
+        assert_eq!(read(number, &[]), (1, 400, 1), "{number}");
+    }
+    assert_eq!(read("GS-7", &[("GS", true)]), (2, 0, 0));
+    assert_eq!(read("HY-7", &[("hy", false)]), (1, 400, 0));
+    assert_eq!(credits("Firm,Ref,Amount,Type\nMill,1,9.00,Bill\nMill,GS-7,4.00,Bill", &[]), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit in an unlisted series is read as a debt")]
 fn a_credit_is_no_debt_whatever_its_number_calls_it() {
-    assert_eq!(
-        numbered("CN-7"),
-        (1, 400),
-        "known bug: a credit that only its series marks is read as a debt"
-    );
+    assert_eq!(numbered("HY-7"), (1, 400), "known bug: a credit in an unlisted series is read as a debt");
 }

@@ -310,22 +310,50 @@ fn what_payments_have_quoted_still_stops_an_einvoice_when_the_backup_has_no_room
     assert_eq!(a.offered("700003"), 0);
 }
 
+fn issue_with_a_reference(a: &Desk, number: &str, euros: u64, reference: &str) {
+    a.issue(&format!("{number}={euros}"));
+    let file = format!("inbox/{number}.xml");
+    let asking = format!("</ID><PaymentMeans><PaymentID>{reference}</PaymentID></PaymentMeans>");
+    a.write(&file, &a.read(&file).replacen("</ID>", &asking, 1));
+}
+
 #[test]
-#[should_panic(expected = "known bug: a later e-invoice is not known by its payment reference")]
 fn a_payment_that_fits_stops_a_later_einvoice_whose_reference_it_has() {
-    let offers = [false, true].map(|has_gone| {
+    for (quoted, asked, has_gone) in [
+        ("RF18539007547034", "RF18539007547034", false),
+        ("RF18539007547034", "RF18539007547034", true),
+        ("RF18 5390 0754 7034", "RF18539007547034", true),
+        ("RF18539007547034", "RF18 5390 0754 7034", true),
+        ("539007547034", "RF18539007547034", true),
+        ("RF18539007547034", "539007547034", true),
+    ] {
         let a = with_five_einvoices();
-        write_statement(&a, "inbox/bank.xml", &entry(&a, "Bravo", 1900, "20003 RF18539007547034", ""));
+        write_statement(&a, "inbox/bank.xml", &entry(&a, "Bravo", 1900, &format!("20003 {quoted}"), ""));
         a.run("send inbox");
         if has_gone {
             a.remove("inbox/bank.xml");
         }
-        a.issue("20004=64");
-        let asking = "</ID><PaymentMeans><PaymentID>RF18539007547034</PaymentID></PaymentMeans>";
-        a.write("inbox/20004.xml", &a.read("inbox/20004.xml").replacen("</ID>", asking, 1));
+        issue_with_a_reference(&a, "20004", 64, asked);
+        issue_with_a_reference(&a, "20005", 5, "RF71234823412");
         a.run("send inbox");
-        a.offered("20004")
-    });
-    assert_eq!(offers[0], 0);
-    assert_eq!(offers[1], 0, "known bug: a later e-invoice is not known by its payment reference");
+        assert_eq!([a.offered("20004"), a.offered("20005")], [0, 5], "{quoted} for {asked}");
+    }
+}
+
+#[test]
+fn a_reference_that_the_paid_einvoice_had_too_stops_no_later_one() {
+    let a = with_five_einvoices();
+    issue_with_a_reference(&a, "20004", 64, "700 412 9");
+    write_statement(&a, "inbox/bank.xml", &entry(&a, "Bravo", 64, "20004 7004129", ""));
+    a.run("send inbox");
+    a.remove("inbox/bank.xml");
+    a.discard("20004");
+    issue_with_a_reference(&a, "20005", 5, "700 412 9");
+    a.run("send inbox");
+    assert_eq!(a.offered("20005"), 5);
+}
+
+#[test]
+fn a_payment_with_words_stops_a_later_einvoice_whose_number_has_no_digit() {
+    assert_eq!(later_offer(1900, "20003 and MARCH", "MARCH=64 20005=5"), "20005=5");
 }

@@ -463,6 +463,68 @@ fn unsent_bills_stay_out_when_the_backup_has_no_room_for_them() {
     }
 }
 
+/// The bill 1 has gone through `pay`, and has then been out of the list for over a month.
+fn long_after_a_payment() -> Desk {
+    let a = Desk::new();
+    a.send("1=1000 2=50");
+    assert_eq!(pay(&a, "1"), 1000);
+    for rows in ["2=50", "2=49", "2=48"] {
+        a.send(rows);
+        a.quiet_nights(17);
+    }
+    a
+}
+
+#[test]
+fn an_old_amount_gets_no_figure_long_after_its_bill_was_paid() {
+    let a = long_after_a_payment();
+    for desk in [a.clone(), a.recovered("laptop")] {
+        assert_eq!(pay_table(&desk, "1=1000", "--booked-through 51"), json!(["lower_since"]));
+    }
+    for rows in ["2=47", "2=46", "2=45"] {
+        a.send(rows);
+        a.quiet_nights(17);
+    }
+    assert_eq!(pay(&a, "1 --open 1000 --booked-through 0"), "lower_since");
+    a.put_back("1");
+    assert_eq!(pay(&a, "1 --open 1000 --booked-through 0"), 1000);
+}
+
+#[test]
+fn a_paid_bill_that_returns_after_a_month_needs_a_word_on_its_own_number() {
+    for is_undone_before in [false, true] {
+        let a = long_after_a_payment();
+        if is_undone_before {
+            a.run("withdraw --undo --all");
+        }
+        for answer in ["confirm --all", "withdraw --undo --all", "withdraw --undo --counterparty B"] {
+            a.send_as_stated("1=1000 2=48");
+            a.quiet_nights(8);
+            a.attempt(answer);
+            a.send_as_stated("1=1000 2=48");
+            assert_eq!(a.offer(), "2=48", "{answer}");
+        }
+        a.confirm_open("1", 1000);
+        assert_eq!(a.offer(), "1=1000 2=48");
+    }
+}
+
+#[test]
+fn so_does_one_whose_bar_had_no_room_if_its_date_shows_its_age() {
+    let a = Desk::new();
+    let rows = format!("first=1000@{}", a.date(0));
+    a.send(&rows);
+    assert_eq!(pay(&a, "first"), 1000);
+    for day in 0..120 {
+        a.quiet_nights(1);
+        a.send(&String::from_iter((0..7).map(|at| format!(" {day}-{at}=5@{}", a.date(0)))));
+        a.run("pay open.csv --booked-through 0");
+    }
+    a.send_as_stated(&format!("{rows} late=7@{} undated=8", a.date(-20)));
+    a.run("confirm --all");
+    assert_eq!(a.bills(), "late=7 undated=8");
+}
+
 #[test]
 #[ignore = "it prints a time, in a release build"]
 fn a_table_of_100_000_bills() {

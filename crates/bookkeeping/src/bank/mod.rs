@@ -12,7 +12,7 @@ use gridlock_book::{Side, normalise_firm_id};
 use jiff::civil::Date;
 
 use self::camt::{Message, Payment};
-use self::purpose::Mentions;
+use self::purpose::{Mentions, without_known_references};
 use crate::bounds::value;
 use crate::evidence::{Evidence, EvidenceKind, other_side};
 use crate::meaning::Meaning;
@@ -134,7 +134,10 @@ impl<'a> Teller<'a> {
                 quotes: quotes.into_iter().cloned().collect(),
                 cents: if is_answered { Some(0) } else { cents },
                 entry_cents,
-                text: format!("{} {}", payment.texts.join(" "), payment.id),
+                text: without_known_references(
+                    &format!("{} {}", payment.texts.join(" "), payment.id),
+                    self.partners,
+                ),
                 ..entry
             });
         }

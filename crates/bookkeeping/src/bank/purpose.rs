@@ -57,6 +57,17 @@ impl<'a> Mentions<'a> {
     }
 }
 
+/// A reference that a known invoice asks for is that one's, even if later invoices ask for it too.
+pub(super) fn without_known_references(text: &str, partners: &Partners) -> String {
+    let mut rest = text.to_owned();
+    for_each_stretch(text, |stretch| {
+        if partners.is_only_a_reference(stretch) {
+            rest = rest.replacen(stretch, " ", 1);
+        }
+    });
+    rest
+}
+
 fn is_telling(stretch: &str) -> bool {
     let is_year = |it: &str| it.len() == 4 && it.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
     let is_month = |it: &str| it.len() <= 2 && it.parse().is_ok_and(|month: u8| (1..=12).contains(&month));

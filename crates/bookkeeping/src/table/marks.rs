@@ -18,7 +18,7 @@ use super::headers::{
 use super::layout::{Style, is_date};
 use super::lowering::SIDES;
 use super::{Row, Table};
-use crate::meaning::{Meaning, says_ended, says_paid};
+use crate::meaning::{MEANS, Meaning, says_ended, says_ended_or_how_paid, says_paid};
 use crate::money::{CODES, without_side};
 use crate::record::Kind;
 use crate::settings::key;
@@ -36,7 +36,7 @@ static NO_BALANCES: WordList = WordList::new("DAY TAGE DAT NOT FOREIGN");
 pub(super) static CREDIT_NAMES: WordList = WordList::new(
     "CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA NOTADICREDITO NOTADECREDITO DOBROPIS",
 );
-static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
+pub(super) static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
 static DONE: WordList =
     WordList::new("YES Y TRUE X JA OUI SI WAHR VRAI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
 const ZERO: &str = "zero";
@@ -207,7 +207,8 @@ impl Table<'_> {
         // Such as `Last paid on`.
         let is_past = ["LAST", "LETZTE"].contains(&&*key(&first_word)) && self.is_amount_open;
         let has_ended = (ENDED.is_in(header) && !is_only(header, &OPEN, &[]))
-            || words(header).iter().any(|it| says_paid(it));
+            || words(header).iter().any(|it| says_paid(it))
+            || is_only(header, &MEANS, &[]);
         if self.sides == Some(at) {
             Column::Sides
         } else if is_of_another_matter(header) {
@@ -351,9 +352,15 @@ impl Table<'_> {
         let header = &self.header.cells[at];
         match key(header) {
             name if name.is_empty() => format!("column {}", at + 1),
-            name if [Question::NOTE, Question::DUE, Question::REPEATED, Question::MARKS]
-                .map(key)
-                .contains(&name) =>
+            name if [
+                Question::NOTE,
+                Question::DUE,
+                Question::REPEATED,
+                Question::MARKS,
+                Question::SERIES,
+            ]
+            .map(key)
+            .contains(&name) =>
             {
                 format!("column {header}")
             }
@@ -388,7 +395,7 @@ impl Column {
                 Some(Question::FILLED.to_owned())
             }
             Self::Labels if is_label(cell) && !says_debt(cell) => says_ended(cell).or(Some(cell.to_owned())),
-            Self::Amounts | Self::Days | Self::Labels => says_ended(cell),
+            Self::Amounts | Self::Days | Self::Labels => says_ended_or_how_paid(cell),
             Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
             Self::Balance if cell.is_empty() => Some(Question::BLANK.to_owned()),
@@ -398,8 +405,9 @@ impl Column {
             }
             Self::Open if !is_yes(cell) && !says_open() => Some(cell.to_owned()),
             Self::OtherMatter => says_ended(cell).filter(|it| words(it).iter().any(|word| says_paid(word))),
-            Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other | Self::Terms => {
-                says_ended(cell)
+            Self::Terms => says_ended(cell),
+            Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other => {
+                says_ended_or_how_paid(cell)
             }
         }
     }
@@ -431,6 +439,9 @@ fn contents_by(marks: &[&str]) -> Option<Contents> {
     } else if marks.contains(&Question::FILLED) {
         Some(Contents::Days)
     } else {
-        marks.iter().any(|it| says_ended(it).is_none()).then_some(Contents::Labels)
+        marks
+            .iter()
+            .any(|it| says_ended_or_how_paid(&format!("{it} 1")).is_none())
+            .then_some(Contents::Labels)
     }
 }

@@ -323,7 +323,7 @@ impl Table<'_> {
         let counted =
             sums::spread(self.body.len(), sums.iter().filter_map(|sum| Some((sum.counts.clone()?, ()))));
         let is_counted = Vec::from_iter(counted.iter().map(Option::is_some));
-        self.read_numbers(&mut entries, &is_counted);
+        self.read_numbers(&mut entries, &is_counted, &mut reading.problems);
         // A book may be sent despite errors, and what may be a credit must count then too.
         entries.retain_mut(|Entry { record, damage, .. }| {
             let Some(problem) = damage.take() else { return true };

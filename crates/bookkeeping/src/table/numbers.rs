@@ -1,36 +1,58 @@
-//! Rows that only their number shows to be no invoices, such as `Opening balance` and `Credit note 7`.
+//! Rows that only their number shows to be no invoices, such as `Opening balance`, `Credit note 7` and `CN-7`.
 //!
-//! They are left out without a question, since other firms choose numbers and a question stops all sending.
+//! They are left out without an error, since other firms choose numbers and an error stops all sending.
+
+use std::collections::HashMap;
 
 use super::headers::PAYING;
-use super::marks::CREDIT_NAMES;
+use super::marks::{CREDIT_CODES, CREDIT_NAMES};
 use super::outline::{BALANCES, is_of_sums};
 use super::{Entry, Table};
 use crate::credits::LOWERING_WORDS;
 use crate::meaning::{CREDIT_TYPES, says_ended};
-use crate::record::Kind;
+use crate::record::{Kind, Parties};
 use crate::settings::key;
 use crate::words::words;
-use crate::{Field, Problem};
+use crate::{Field, Problem, Question};
 
 /// As in `Nota di credito`.
 const MAX_NAME_WORDS: usize = 3;
 
 impl Table<'_> {
     /// Debts are positive by now. A row that a total counts is no sum itself.
-    pub(super) fn read_numbers(&self, entries: &mut [Entry], is_counted: &[bool]) {
+    pub(super) fn read_numbers(
+        &self,
+        entries: &mut [Entry],
+        is_counted: &[bool],
+        notes: &mut Vec<(usize, Problem)>,
+    ) {
+        let answers =
+            self.reader.settings.meanings.iter().filter(|(it, _)| key(&it.column) == key(Question::SERIES));
+        let answers =
+            HashMap::<_, _>::from_iter(answers.map(|(it, is_debt)| ((it.among, key(&it.value)), *is_debt)));
+        // Such a file tells its credits apart by itself.
+        let has_types = self.layout.columns.contains_key(&Field::Type) || self.layout.is_known_report;
         for Entry { at, record, .. } in entries {
             let number = self.layout.cell(&self.body[*at], Field::Number);
-            // Most have too few letters for any of these words.
-            let has_a_word = number.split(|c: char| !c.is_alphabetic()).any(|it| it.len() > 2);
-            if record.kind != Kind::Invoice || record.amount_cents <= 0 || !has_a_word {
+            let Parties::Ledger { side, .. } = record.parties else { continue };
+            if record.kind != Kind::Invoice || record.amount_cents <= 0 {
                 continue;
             }
+            let words = || number.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty());
+            let series = words().map(key).find_map(|word| match answers.get(&(side.into(), word.clone())) {
+                Some(&is_debt) => (!is_debt).then_some(None),
+                None => (!has_types && CREDIT_CODES.has_exactly(&word))
+                    .then(|| Some(Question::new(side, Question::SERIES, &word))),
+            });
             // `TOTAL-7` is one of a series.
             let is_a_sum = || !is_counted[*at] && number.split_whitespace().any(is_of_sums);
-            if begins_as_a_credit(number) {
+            // Most have too few letters for any of these words.
+            let has_a_word = words().any(|it| it.len() > 2);
+            if series.is_some() || (has_a_word && begins_as_a_credit(number)) {
                 record.amount_cents = -record.amount_cents;
-            } else if !(is_a_sum() || BALANCES.is_in(number) || says_ended(number).is_some()) {
+                notes.extend(series.flatten().map(|it| (record.line, Problem::UnclearSeries(it))));
+            } else if !(has_a_word && (is_a_sum() || BALANCES.is_in(number) || says_ended(number).is_some()))
+            {
                 continue;
             }
             record.kind = Kind::Excluded(Problem::NotAnInvoice(number.to_owned()));

@@ -116,7 +116,7 @@ impl Firm {
             let is_unknown = account.is_none() && matches!(pay_cents, Err(NoFigure::WaitsForRun(_)));
             let pay_cents =
                 if is_restored || is_overtaken || is_unknown { Err(NoFigure::NotSaved) } else { pay_cents };
-            LeftToPay { pay_cents, since: since(&sheet) }
+            LeftToPay { pay_cents, since: since(&sheet).filter(|&day| day > Day(0)) }
         };
         Ok(paying.bills.iter().zip(sheet.left_to_pay(paying, &facts)).map(left).collect())
     }

@@ -480,6 +480,7 @@ impl From<Files> for rules::Files {
             einvoices: files.einvoices,
             closed: files.closed,
             respelled: files.respelled,
+            references: BTreeSet::new(),
             has_a_booking_row: files.has_a_booking_row.0.unwrap_or(false),
         }
     }

@@ -64,6 +64,7 @@ impl Sheet {
         self.marks_lost_on = self.marks_lost_on.max(other.paid_lost_on.min(Some(today)));
         self.barred.add_all(&other.barred);
         self.barred.add_all(&other.barred_as_paid);
+        self.barred.add_all(&other.settled.to_barred());
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
         }

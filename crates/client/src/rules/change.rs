@@ -192,6 +192,8 @@ pub struct Files {
     pub exports: Vec<Export>,
     /// As issued.
     pub einvoices: Vec<Invoice>,
+    /// What those ask a payment to quote, beside their numbers.
+    pub references: BTreeSet<(Key, String)>,
     /// See [`Evidence`].
     pub evidence: Vec<Evidence>,
     /// The invoices that a table's row shows as paid or cancelled.

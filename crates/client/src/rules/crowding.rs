@@ -64,7 +64,8 @@ impl Sheet {
 
     /// Those of accounts become their side's, unless the bars take more room.
     fn merge_stops(&mut self) -> bool {
-        let has_most = 2 * BARRED_A_MARK * self.stops.len() > self.barred.len() + self.barred_as_paid.len();
+        let has_most = 2 * BARRED_A_MARK * self.stops.len()
+            > self.barred.len() + self.barred_as_paid.len() + self.settled.len();
         let of_accounts =
             Vec::from_iter(self.stops.extract_if(.., |((_, partner), _), _| has_most && partner.is_some()));
         for &(((side, _), _), stop) in &of_accounts {
@@ -80,6 +81,8 @@ impl Sheet {
             self.rows.retain(|key, _| *key != key.account());
         } else if self.barred.len() > 0 {
             self.barred.forget_the_older_half();
+        } else if self.settled.len() > 0 {
+            self.settled.forget_the_older_half();
         } else if self.barred_as_paid.len() > 0 {
             self.barred_as_paid.forget_the_older_half();
             self.paid_lost_on = self.paid_lost_on.max(Some(today));

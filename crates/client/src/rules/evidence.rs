@@ -91,7 +91,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
     let all = remainders::weigh(sheet, &files.evidence, facts);
     meet_the_stops(sheet, files, &all, listed, arrived);
     let new = HashSet::<_>::from_iter(arrived.iter().chain(&listed.new));
-    new.iter().for_each(|key| meet_the_quotes(sheet, key, given.day));
+    new.iter().for_each(|key| meet_the_quotes(sheet, key, files));
     if files.extent != Extent::Addition {
         sheet.quoted.forget_what_is_spent(given.day);
     }
@@ -169,10 +169,15 @@ fn meet_the_stops(sheet: &mut Sheet, files: &Files, beside: &[Evidence], listed:
 }
 
 /// A row that has just come waits if an earlier payment may have been for it.
-fn meet_the_quotes(sheet: &mut Sheet, key: &Key, today: Day) {
+fn meet_the_quotes(sheet: &mut Sheet, key: &Key, files: &Files) {
+    let today = files.given.day;
+    let references = files.references.range((*key, String::new())..).take_while(|it| it.0 == *key);
+    let references = references.map(|it| &*it.1);
     let list = sheet.date_of_list(key);
     let Some(row) = sheet.rows.get_mut(key) else { return };
-    let Some(day) = row.invoice.as_ref().and_then(|it| sheet.quoted.last_day_of(*key, it)) else { return };
+    let Some(day) = row.invoice.as_ref().and_then(|it| sheet.quoted.last_day_of(*key, it, references)) else {
+        return;
+    };
     let stop = Stop::for_those_to_come(day);
     if list.map_or(stop.reaches(row, today), |list| !knows_of(list.day, stop.doubt)) {
         row.doubt(stop.doubt);

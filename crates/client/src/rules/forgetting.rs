@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use gridlock_book::{Day, Invoice, Side};
 
-use super::{Closed, DOUBT_DAYS, Doubt, Files, Key, OFFER_DAYS, Row, Sheet, Trace, parse_day};
+use super::{Closed, DOUBT_DAYS, Doubt, Files, Key, OFFER_DAYS, Paid, Row, Sheet, Trace, parse_day};
 
 /// A sheet keeps the latest traces: so many for each slot that it has needed, and [`SPARE_TRACES`] more.
 const TRACES_A_SLOT: usize = 2;
@@ -52,20 +52,28 @@ impl Sheet {
     pub(super) fn bar(&mut self, key: Key, row: &Row) {
         let is_paid = row.paid.is_some() || row.doubts.contains(&Doubt::WentThroughPay);
         let has_left = row.dated.is_some() && !row.is_in_files() && row.lowest_cents.is_none();
-        if is_paid && !has_left { self.barred_as_paid.add(key) } else { self.barred.add(key) }
+        match is_paid {
+            true if has_left || row.paid == Some(Paid::SETTLED) => self.settled.add(key, row.seen),
+            true => self.barred_as_paid.add(key),
+            false => self.barred.add(key),
+        }
     }
 
-    /// Whether it is barred in either way.
+    /// Whether it is barred in any way.
     pub(super) fn bars(&self, key: Key) -> bool {
-        self.barred.has(key) || self.barred_as_paid.has(key)
+        self.barred.has(key) || self.barred_as_paid.has(key) || self.settled.has(key)
     }
 
     /// The bills that first come with these files, and whose dates do not show that they are later than
-    /// [`Self::paid_lost_on`].
+    /// [`Self::paid_lost_on`], or show that they are as old as settled ones that have had no room.
     pub(super) fn may_have_lost_their_bars(&self, files: &Files) -> Vec<Key> {
-        let Some(lost_on) = self.paid_lost_on else { return Vec::new() };
-        let is_later =
-            |it: &Invoice| parse_day(&it.issued).is_some_and(|day| lost_on < day && day <= files.given.day);
+        if self.paid_lost_on.or(self.settled.lost_through).is_none() {
+            return Vec::new();
+        }
+        let is_later = |it: &Invoice| match parse_day(&it.issued).filter(|&day| day <= files.given.day) {
+            Some(day) => Some(day) > self.paid_lost_on.max(self.settled.lost_through),
+            None => self.paid_lost_on.is_none(),
+        };
         let is_new =
             |key: &Key| self.rows.get(key).is_none_or(|row| row.dated.is_none() && !row.is_in_files());
         files

@@ -55,7 +55,7 @@ mod twins;
 pub use self::{
     afresh::start_afresh,
     apply::apply,
-    barred::{Barred, Trace},
+    barred::{Barred, Settled, Trace},
     change::{
         Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued,
         Rejection, Sender, Sighting, Which,

@@ -45,6 +45,12 @@ pub struct Paid {
     pub outdated_cents: Option<u64>,
 }
 
+impl Paid {
+    /// That of a bill which was [settled](super::Settled) and returns. No amount is believed, and its day is not known.
+    pub(super) const SETTLED: Self =
+        Self { on: Day(0), awaits_entry: false, figure: None, outdated_cents: Some(0) };
+}
+
 /// What is left to pay of a bill, with what the firm had said.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Figure {
@@ -247,7 +253,9 @@ impl<'a> Reckoning<'a> {
             return Err(NoFigure::WaitsForRun(facts.published.next()));
         }
         let row = sheet.rows.get(&key).filter(|row| row.is_in_files());
-        let outdated_cents = sheet.rows.get(&key).and_then(|row| row.paid?.outdated_cents);
+        let paid = sheet.rows.get(&key).and_then(|row| row.paid);
+        let outdated_cents =
+            paid.or(sheet.settled.has(key).then_some(Paid::SETTLED)).and_then(|it| it.outdated_cents);
         let unlisted = if outdated_cents.is_some() { NoFigure::LowerSince } else { NoFigure::NotListed };
         let by_the_files = || self.by_the_files(key, row.ok_or(unlisted)?);
         let Some(cents) = cents else { return by_the_files() };

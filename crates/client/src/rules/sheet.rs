@@ -9,7 +9,9 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Barred, Doubt, Extent, Facts, Missing, Moment, Paid, Quoted, REMAINDER_RUNS, Seen, Stop, Trace};
+use super::{
+    Barred, Doubt, Extent, Facts, Missing, Moment, Paid, Quoted, REMAINDER_RUNS, Seen, Settled, Stop, Trace,
+};
 use crate::Choices;
 
 /// So many rows without their invoices take the room of one slot in a backup.
@@ -127,6 +129,8 @@ pub struct Sheet {
     pub barred_as_paid: Barred,
     /// When some of those last had no room. Nothing ends that.
     pub paid_lost_on: Option<Day>,
+    /// See [`Settled`].
+    pub settled: Settled,
     /// The lists' unallocated credits, by their own numbers.
     pub credits: BTreeMap<Key, u64>,
     /// See [`Export::ids_of_credits`](super::Export::ids_of_credits). They are only for display.
@@ -428,12 +432,14 @@ impl Sheet {
 
     /// The row of this number, which is made if it is new.
     pub(crate) fn row(&mut self, key: Key) -> &mut Row {
-        let is_paid = self.barred_as_paid.remove(key);
+        let is_settled = self.settled.remove(key);
+        let is_paid = self.barred_as_paid.remove(key) || is_settled;
         let is_withdrawn = self.barred.remove(key)
             || is_paid
             || self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
         self.rows.entry(key).or_insert_with(|| Row {
             is_withdrawn,
+            paid: is_settled.then_some(Paid::SETTLED),
             lacks_marks: self.marks_lost_on.is_some(),
             doubts: is_paid.then_some(Doubt::WentThroughPay).into_iter().collect(),
             ..Row::default()
