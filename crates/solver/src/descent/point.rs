@@ -5,7 +5,7 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
 use super::schedule::{DIGIT_BITS, FLOW_FRACTION, Snap, Start};
-use crate::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
+use crate::numbers::{at_least, at_most, largest, log, log_by, low, one_hot, plus};
 
 /// For each payable, where its flow is. Logarithms are in quarters of a bit.
 pub struct Point {
@@ -88,8 +88,9 @@ impl Point {
 
     /// The logarithm of each room, in units of flow.
     pub fn log_of_room(&self) -> Int {
-        let place = self.unit.when(&self.room.is_nonzero());
-        log(&self.room) + (&place << (2 + DIGIT_BITS.ilog2() as usize))
+        let ones = self.room.shallow_thermometer();
+        let place = self.unit.when(&ones.bit(0));
+        log_by(&self.room, &ones) + (&place << (2 + DIGIT_BITS.ilog2() as usize))
     }
 
     /// The same, with no room left where the gain and the room both show that the optimum has none. Like a crossover,
