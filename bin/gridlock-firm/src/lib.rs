@@ -9,6 +9,7 @@
 
 #![cfg_attr(target_family = "wasm", allow(dead_code, reason = "the commands use the rest"))]
 
+mod bills;
 #[cfg(target_family = "wasm")]
 mod browser;
 #[cfg(not(target_family = "wasm"))]
@@ -24,6 +25,8 @@ pub mod page;
 mod participation;
 mod partner_list;
 mod paths;
+mod payees;
+mod payment_run;
 mod process;
 mod reading;
 mod report;

@@ -52,6 +52,14 @@ impl Given {
         Self { sources, written, found: self.found }
     }
 
+    /// The files of one kind, and the rest.
+    pub fn split_off(self, is_meant: impl Fn(&Source) -> bool) -> (Vec<Source>, Self) {
+        let (meant, rest): (Vec<_>, Vec<_>) =
+            self.sources.into_iter().zip(self.written).partition(|it| is_meant(&it.0));
+        let (sources, written) = rest.into_iter().unzip();
+        (meant.into_iter().map(|it| it.0).collect(), Self { sources, written, found: self.found })
+    }
+
     fn each_fingerprint(&self) -> impl Iterator<Item = Digest> {
         self.sources.iter().zip(&self.written).map(|(it, written)| {
             let name = it.name.rsplit(['/', '\\']).next();
@@ -164,6 +172,12 @@ pub fn files_at(
             .iter()
             .map(|((side, id, number), it)| (key(*side, id, number), it.clone()))
             .collect(),
+        collected: import
+            .payees
+            .iter()
+            .filter(|it| it.1.is_collected)
+            .map(|((id, number), _)| key(Side::Payable, id, number))
+            .collect(),
         evidence: all,
         has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
@@ -227,7 +241,7 @@ fn evidence(it: &gridlock_bookkeeping::Evidence, file: Digest) -> Evidence {
     }
 }
 
-fn short(digest: Digest) -> u64 {
+pub fn short(digest: Digest) -> u64 {
     let [a, b, c, d, e, f, g, h, ..] = digest.0;
     u64::from_le_bytes([a, b, c, d, e, f, g, h])
 }

@@ -11,6 +11,7 @@ use gridlock_protocol::{Digest, Receipt, RunId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger_ids::{self, Exported};
+use crate::payees;
 use crate::reading::Given;
 use crate::report;
 use crate::session::Session;
@@ -65,6 +66,8 @@ impl Session {
             ..taken
         };
         let ids = Exported::of(&self.firm, self.notes().into_iter().map(|note| note.ids), &files, import);
+        // No account number is worth a book that is not sent.
+        payees::store(&self.firm, files.extent, import).ok();
         self.firm.enqueue(Change::Files(files))?;
         Ok(self.firm.attach_note(&Note { taken, ids })?)
     }

@@ -73,6 +73,8 @@ pub struct Import {
     pub respelled: BTreeSet<(String, String)>,
     /// The side, firm and number of each e-invoice that asks a payment for a reference, with each spelling of that.
     pub references: Vec<((Side, String, String), String)>,
+    /// How each bill with an e-invoice asks to be paid, by its firm and number. Both are normalised.
+    pub payees: BTreeMap<(String, String), crate::Payee>,
     /// The ledgers' unallocated credits and payments.
     pub credits: Vec<crate::Credit>,
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.

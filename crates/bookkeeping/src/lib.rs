@@ -1,7 +1,7 @@
 //! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
 //! the statements that it books. It reads CSV and XLSX exports, and e-invoices in the two syntaxes of EN 16931
 //! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). Credit notes and bank statements in camt.053 become [`Evidence`].
-//! It writes CSV, JSON, HTML, camt.053 and OFX. It uses no cryptography and no network.
+//! It writes CSV, JSON, HTML, camt.053 and OFX, and reads and writes payment runs in pain.001. It uses no cryptography and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more
 //! than the file does. One review then decides, by the same rules for all formats, which records
@@ -30,6 +30,7 @@ mod encoding;
 mod evidence;
 mod finding;
 mod import;
+mod markup;
 mod meaning;
 mod money;
 mod namesakes;
@@ -49,6 +50,8 @@ mod words;
 mod workbook;
 mod xml;
 
+pub use bank::orders::{Order, Orders, Payee, plain_iban};
+pub use bank::proposal::{Proposal, ProposedBill, Purpose, Transfer};
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
 pub use credits::Credit;
 pub use date::DateOrder;

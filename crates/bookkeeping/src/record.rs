@@ -61,6 +61,8 @@ pub(crate) struct Clues {
     pub names: Vec<String>,
     pub accounts: Vec<String>,
     pub references: Vec<String>,
+    /// The seller takes the money by direct debit.
+    pub is_collected: bool,
 }
 
 /// One document: usually an invoice.

@@ -1,6 +1,6 @@
 //! What a firm has told us once and should not be asked again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gridlock_book::normalise_firm_id;
 use serde::{Deserialize, Serialize};
@@ -117,6 +117,11 @@ impl Settings {
         let plain: Vec<_> = rows().filter(|(name, _)| ids[&key(name)].len() == 1).collect();
         self.set_contacts(plain.iter().map(|(name, id)| (&**name, Some(&**id)))).expect("none is blank");
         plain.len()
+    }
+
+    /// By the [`key`] of each name.
+    pub(crate) fn contacts_by_key(&self) -> HashMap<String, Option<&str>> {
+        self.contacts.iter().map(|(name, id)| (key(name), id.as_deref())).collect()
     }
 
     /// Forgets a contact, however its name was spelt.

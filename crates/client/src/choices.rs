@@ -50,16 +50,23 @@ impl Choices {
         row.invoice.as_ref()?;
         let stands = dated.0.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));
         let paid = self.next_pay_day(row, dated);
-        Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(self.margin())))))
+        Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(self.for_row(row).margin())))))
     }
 
     /// When a row is paid that was open on this day.
     pub(crate) fn next_pay_day(&self, row: &Row, Day(dated): Day) -> Option<Day> {
         let invoice = row.invoice.as_ref()?;
-        let is_paid_when_due = invoice.side == Side::Payable && self.days_before_paying.is_some();
+        let own = self.for_row(row);
+        let is_paid_when_due = invoice.side == Side::Payable && own.days_before_paying.is_some();
         let due = parse_day(&invoice.due).filter(|_| is_paid_when_due);
         // An invoice that is still listed well after its pay day was not paid then.
-        row.pay_day.into_iter().chain(due).find(|paid| dated < paid.0.saturating_add(self.margin()))
+        row.pay_day.into_iter().chain(due).find(|paid| dated < paid.0.saturating_add(own.margin()))
+    }
+
+    /// A direct debit goes through no `pay`, so it drops out even if other bills do not.
+    fn for_row(&self, row: &Row) -> Self {
+        let of_a_debit = Self::default().days_before_paying.filter(|_| row.is_collected);
+        Self { days_before_paying: self.days_before_paying.or(of_a_debit), ..*self }
     }
 }
 

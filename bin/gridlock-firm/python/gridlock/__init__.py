@@ -7,6 +7,7 @@ Results are that program's JSON, as dicts. Amounts are whole cents.
 from __future__ import annotations
 
 import csv
+import datetime
 import inspect
 import json
 import os
@@ -124,6 +125,31 @@ class Firm:
         It raises `no_figure` if any has none. The error's `report` then has the `bills`, of which those have a `code`.
         """
         return self._run_on_rows("pay", ({"side": "payable", **bill} for bill in bills), booked_through=booked_through)
+
+    def payment_run(
+        self,
+        out: str | os.PathLike[str],
+        *files: str | os.PathLike[str],
+        due_by: datetime.date | str | None = None,
+        booked_through: int | None = None,
+        from_account: str | None = None,
+        new_account: str | None = None,
+    ) -> dict[str, Any]:
+        """Takes bills out as `pay` does, and writes the file that is safe to give to the bank: `.xml` (pain.001) or `.csv`.
+
+        The bills are those of a ledger's proposal or of a table, or all that are `due_by` a day. No amount is in two
+        payment runs, and the same call gives the same file. The result has the `payment_run`'s number, its `bills`, and
+        what was `left_out`. It raises `nothing_to_pay` rather than write an empty file.
+        """
+        options = {"out": out, "due_by": due_by, "booked_through": booked_through, "from": from_account, "new_account": new_account}
+        report: dict[str, Any] = self.run("pay", *files, **options)
+        if any(it["code"] not in ("set_off", "credited") for it in report["left_out"]):
+            _warn("some bills are not paid by this file: see `left_out` in the result of `payment_run`")
+        return report
+
+    def cancel_payment_run(self, number: int) -> dict[str, Any]:
+        """Says that the bank has not carried out that payment run, and never will. The next one can take its bills."""
+        return self.run("pay", cancel=number)
 
     def confirm(
         self, counterparty: str | None = None, number: str | None = None, open_cents: int | None = None, side: str | None = None

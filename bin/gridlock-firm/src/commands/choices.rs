@@ -19,7 +19,8 @@ pub struct Choose {
     #[arg(long, value_name = "DAYS|off", value_parser = days)]
     book_stands_days: Option<Days>,
     /// A bill drops out so many days before its due date, and any invoice before the day given to `pay-day`.
-    /// Choose at least the days between two looks at your statements. The default is 7.
+    /// Choose at least the days between two looks at your statements. The default is 7. If you pay only through `pay`,
+    /// choose `off`: bills then stay in until they are paid, but for e-invoices that are collected by direct debit.
     #[arg(long, value_name = "DAYS|off", value_parser = days)]
     drop_out_days: Option<Days>,
     /// Let each partner learn whether you have listed its invoices, and at its amounts. Your own statements then

@@ -60,7 +60,7 @@ enum Command {
     Watch(watch::Args),
     /// Choose for how long invoices take part and whether partners are told of them, or show what is chosen.
     Choose(choices::Choose),
-    /// Take bills out for good, and say what is left to pay of each.
+    /// Take bills out for good, and say what is left to pay of each, or write a payment run for the bank.
     Pay(pay::Args),
     /// Say when invoices will be paid, so that they drop out before, and send the book again.
     PayDay(edits::PayDay),

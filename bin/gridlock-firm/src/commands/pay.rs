@@ -1,33 +1,38 @@
 //! The `pay` command: the one safe step before a bill is paid.
 
 use std::fmt::Write as _;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Item, Money, Problem, Severity, one_line, plain_number};
-use gridlock_client::rules::{Change, Files, NoFigure};
+use gridlock_bookkeeping::{Money, Proposal, Severity, plain_number};
+use gridlock_client::rules::{Change, NoFigure};
 use gridlock_client::{BillToPay, LeftToPay, PayProgress, PaymentAdvice};
 use gridlock_protocol::{RunId, date_of};
+use jiff::civil::Date;
 use serde_json::{Value, json};
 
+use super::output::write_file;
 use super::saving::{self, Told};
 use super::{Output, count, edits, review};
-use crate::failure::Failure;
+use crate::bills::{bills_in, name, remedy};
+use crate::failure::{Failure, code_of};
 use crate::paths::Paths;
-use crate::reading;
+use crate::payment_run::{Plan, Request, Written};
+use crate::reading::Given;
 use crate::session::Session;
 
 /// It waits for five receipts, and for every run that has closed. Pay only what it then says. Repeating it, on any
 /// computer, gives the same answer, unless your files have shown less since.
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("which").required(true))]
+#[command(group = clap::ArgGroup::new("which").required(true).multiple(true))]
 pub struct Args {
-    /// Tables of the bills to pay, each with what is open on it in your accounts, or their e-invoices.
+    /// Tables of the bills to pay, each with what is open on it in your accounts, or their e-invoices. With --out,
+    /// also your ledger's payment proposal (pain.001).
     #[arg(value_name = "FILE", group = "which")]
     files: Vec<PathBuf>,
     /// The supplier of one bill.
-    #[arg(long, value_name = "ID", group = "which", requires = "number")]
+    #[arg(long, value_name = "ID", group = "which", requires = "number", conflicts_with = "out")]
     counterparty: Option<String>,
     /// Its number.
     #[arg(long, requires = "counterparty", conflicts_with = "files")]
@@ -38,6 +43,21 @@ pub struct Args {
     /// The last run whose setoffs are booked in these amounts, or 0 for none. Later ones are subtracted for you.
     #[arg(long, value_name = "RUN")]
     booked_through: Option<u64>,
+    /// Make a payment run, and write the file that is safe to give to the bank: `.xml` (pain.001) or `.csv`.
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Pay the bills in your book that are due by this day. Any e-invoices that you name then only give their accounts.
+    #[arg(long, value_name = "DATE", group = "which", requires = "out")]
+    due_by: Option<Date>,
+    /// The account to pay from, unless a proposal has it. It is remembered.
+    #[arg(long, value_name = "IBAN", requires = "out")]
+    from: Option<String>,
+    /// A supplier's new account, which you have checked with that supplier.
+    #[arg(long, value_name = "IBAN", requires = "out")]
+    new_account: Vec<String>,
+    /// Say that the bank has not carried out this payment run, and never will.
+    #[arg(long, value_name = "NUMBER", group = "which", conflicts_with_all = ["files", "counterparty", "out", "booked_through"])]
+    cancel: Option<u32>,
 }
 
 /// What the firm is about to pay.
@@ -49,6 +69,11 @@ struct Asked {
 }
 
 pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
+    if let Some(number) = args.cancel {
+        return cancel(session, number, out).await;
+    } else if let Some(path) = args.out.clone() {
+        return write_a_run(session, args, &path, out).await;
+    }
     let Asked { bills, booked_through, mut report } = match args.counterparty.zip(args.number) {
         Some((id, number)) => {
             let bills = vec![one_bill(session, id, number, args.open)];
@@ -62,13 +87,7 @@ pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
         }
     };
     say(format!("Taking out {}. Pay nothing until the figures come.", count(bills.len(), "bill")));
-    let show = |progress: PayProgress| match progress {
-        PayProgress::Receipt(receipt) => saving::show(session, receipt, out),
-        PayProgress::Waiting(run) => out.warn(format!(
-            "Run {run} had closed before, so this waits for its result. You can stop it, and repeat it later."
-        )),
-    };
-    let advice = session.firm.pay(&bills, booked_through.map(RunId), show).await;
+    let advice = session.firm.pay(&bills, booked_through.map(RunId), |it| show(session, it, out)).await;
     saving::linger(session).await;
     let PaymentAdvice { sent, bills: left } = advice.context("pay nothing yet, and repeat this")?;
 
@@ -109,58 +128,100 @@ fn one_bill(session: &Session, id: String, number: String, amount_cents: Option<
     if as_given.key() != plain.key() && is_listed(&as_given) && !is_listed(&plain) { as_given } else { plain }
 }
 
-/// A row that cannot be read may be any bill, so nothing is taken out beside one. What else the files say to lower a
-/// debt goes into the queue, ahead of the bills.
+fn given(files: Vec<PathBuf>) -> Result<Option<Given>> {
+    Paths(files.into_iter().map(|path| (path, Some(Side::Payable))).collect()).read()
+}
+
 fn read(session: &Session, files: Vec<PathBuf>, booked_through: Option<u64>, out: &Output) -> Result<Asked> {
-    let paths = Paths(files.into_iter().map(|path| (path, Some(Side::Payable))).collect());
-    let given = paths.read()?.context("name the bills to pay")?;
-    let mut import = session.import(&given.sources)?;
-    import.findings.retain(|it| !matches!(it.problem, Problem::NotEnrolled(_)));
+    let given = given(files)?.context("name the bills to pay")?;
+    let needs_out =
+        Failure::new("usage", "nothing was taken out: give --out, for the file that goes to the bank");
+    ensure!(!given.sources.iter().any(Proposal::is_meant), needs_out);
+    let import = session.import_to_pay(&given)?;
     let mut report = review::summary(&import, None);
-    if let errors @ 1.. = import.count(Severity::Error) {
-        if !out.json {
-            out.warn(review::describe(&import, None)?);
-        }
-        let message =
-            format!("nothing was taken out, so pay nothing: {} to put right", count(errors, "thing"));
-        bail!(Failure::new("findings", message).with_report(report));
-    }
-    // An e-invoice shows no setoff, whatever is booked.
-    let bill = |Item { invoice, is_as_issued, .. }: &Item| BillToPay {
-        counterparty: invoice.counterparty.clone(),
-        number: invoice.number.clone(),
-        amount_cents: (!is_as_issued).then_some(invoice.amount_cents),
-    };
-    let bills = Vec::from_iter(import.items.iter().filter(|it| it.invoice.side == Side::Payable).map(bill));
-    let passed_over = import.items.len() - bills.len() + import.credits.len() + import.evidence.len();
+    let has_errors = import.count(Severity::Error) > 0;
+    let bills = import.items.iter().filter(|it| it.invoice.side == Side::Payable).count();
+    let passed_over = import.items.len() - bills + import.credits.len() + import.evidence.len();
     report["passed_over"] = json!(passed_over);
-    if !out.json {
+    if !out.json && has_errors {
+        out.warn(review::describe(&import, None)?);
+    } else if !out.json {
         import.findings.iter().for_each(|finding| out.warn(finding.to_string()));
         if passed_over > 0 {
             out.warn(format!("Credits, payments and your own invoices are in no figure: {passed_over}."));
         }
     }
+    let with_report = |error: anyhow::Error| {
+        Failure::new(code_of(&error), format!("{error:#}")).with_report(report.clone())
+    };
+    let bills = bills_in(&import).map_err(with_report)?.into_iter().map(|it| it.0).collect();
+    let booked_through = session.take_in_to_pay(&given, &import, booked_through).map_err(with_report)?;
+    Ok(Asked { bills, booked_through, report })
+}
+
+async fn write_a_run(session: &Session, args: Args, path: &Path, out: &Output) -> Result<()> {
+    let is_csv = match path.extension().and_then(|it| it.to_str()) {
+        Some("csv") => true,
+        Some("xml") => false,
+        _ => bail!(Failure::new("usage", format!("{} should end in .xml or .csv", path.display()))),
+    };
+    let is_given = |it: &PathBuf| {
+        it.canonicalize().is_ok_and(|it| {
+            std::path::absolute(path).is_ok_and(|out| out.canonicalize().unwrap_or(out).starts_with(it))
+        })
+    };
     ensure!(
-        !bills.is_empty(),
-        Failure::new("no_invoices", "those files have no bill to pay").with_report(report)
+        !args.files.iter().any(is_given),
+        Failure::new("usage", "--out must not be among the files that are read")
     );
-    if let Some((row, said)) = import.booked_through.zip(booked_through).filter(|(row, said)| row != said) {
-        let message = format!(
-            "nothing was taken out: a row says that run {row} is the last booked, and you say {said}"
-        );
-        bail!(Failure::new("say_what_is_booked", message));
+    let request = Request {
+        due_by: args.due_by,
+        booked_through: args.booked_through,
+        is_csv,
+        from: args.from,
+        new_accounts: args.new_account,
+    };
+    let given = given(args.files)?.unwrap_or_default();
+    // Another computer may have sent bills, or made this run.
+    session.fetch().await.context("nothing was taken out, so pay nothing")?;
+    let plan = Plan::of(session, request, given)?;
+    let sent = session.firm.take_out_to_pay(&plan.paying, |progress| show(session, progress, out)).await;
+    saving::linger(session).await;
+    let sent = sent.context("no file was written, so pay nothing yet, and repeat this")?;
+    let Written { file, mut report, mut sentences } = plan.finish(session, &sent.account)?;
+    if let Some(file) = &file {
+        write_file(path, file)?;
+        report["file"] = json!(path);
+        sentences.push(format!(
+            "Wrote {}. Give it to the bank once, and pay nothing else on these bills.",
+            path.display()
+        ));
     }
-    let files = reading::files(&session.firm, &given, &import, None);
-    if let Some(name) = files.superseded().first() {
-        let message =
-            format!("nothing was taken out: a newer table has taken the place of {name}. Leave that out");
-        bail!(Failure::new("old_files", message));
+    let failure = file
+        .is_none()
+        .then(|| Failure::new("nothing_to_pay", "nothing is left to pay, so no file was written"));
+    Told { text: sentences.join("\n"), ..Told::of(session, &sent, report, false)? }
+        .print(session, failure, out)
+}
+
+async fn cancel(session: &Session, number: u32, out: &Output) -> Result<()> {
+    session.firm.enqueue(Change::CancelPaymentRun(number))?;
+    let sent = saving::save(session, out).await?;
+    let told = Told::of(session, &sent, json!({"cancelled": number, "count": sent.count}), false)?;
+    let text = format!(
+        "Payment run {number} is cancelled, so its file must never reach the bank. The next one can take its {}.",
+        count(sent.count, "bill")
+    );
+    Told { text, ..told }.print(session, None, out)
+}
+
+fn show(session: &Session, progress: PayProgress, out: &Output) {
+    match progress {
+        PayProgress::Receipt(receipt) => saving::show(session, receipt, out),
+        PayProgress::Waiting(run) => out.warn(format!(
+            "Run {run} had closed before, so this waits for its result. You can stop it, and repeat it later."
+        )),
     }
-    // A table of bills to pay is no list of all that is open.
-    if let Some(files) = (Files { exports: Vec::new(), ..files }).only_what_they_close_or_lack(|_| false) {
-        session.firm.enqueue(Change::Files(files))?;
-    }
-    Ok(Asked { bills, booked_through: booked_through.or(import.booked_through), report })
 }
 
 fn as_json(bill: &BillToPay, left: &LeftToPay) -> Value {
@@ -194,31 +255,6 @@ fn describe(session: &Session, bills: &[BillToPay], left: &[LeftToPay]) -> Resul
     Ok(text)
 }
 
-fn name(bill: &BillToPay) -> String {
-    format!("bill {} from {}", one_line(&bill.number), one_line(&bill.counterparty))
-}
-
 fn why_not(bill: &BillToPay, why: NoFigure) -> String {
-    let remedy = match why {
-        NoFigure::NotSaved | NoFigure::WaitsForRun(_) => "Repeat this command".into(),
-        NoFigure::NotListed | NoFigure::NeedsAmount => {
-            "Give what your accounts have as open on it as --open, with --booked-through".into()
-        }
-        NoFigure::LowerSince => {
-            "Give what is open on it now as --open, with --booked-through. If that is no less, first run `withdraw --undo` with its number".into()
-        }
-        NoFigure::SayWhatIsBooked(_) | NoFigure::NotPublished(_) => {
-            "Give the last run that you have booked, or 0, as --booked-through".into()
-        }
-        NoFigure::MissingStatement(run) => {
-            format!("Agree its amount with that firm, and give that with --booked-through {run} or later")
-        }
-        NoFigure::SetOffElsewhere(run) => {
-            format!("Book that run, and give the amount that is then open with --booked-through {run} or later")
-        }
-        NoFigure::AboveRemainder { .. } => {
-            "Check its amount and what you have booked. If it was raised, give its amount without the raise, and pay that on top".into()
-        }
-    };
-    format!("No figure for {}: {why}. {remedy}.", name(bill))
+    format!("No figure for {}: {why}. {}.", name(bill), remedy(why))
 }

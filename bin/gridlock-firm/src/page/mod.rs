@@ -7,6 +7,7 @@ mod draft;
 mod names;
 mod overview;
 mod paying;
+mod payment_runs;
 mod review;
 mod sending;
 mod standing;
@@ -102,7 +103,7 @@ pub struct Call<'a> {
     pub method: &'a str,
     /// What is asked for, such as `overview`.
     pub path: &'a str,
-    /// The file, contact or statement that it is about.
+    /// The file, contact or statement that it is about. For a payment run, its order as JSON.
     pub name: String,
     /// JSON, or a file.
     pub body: Vec<u8>,
@@ -166,6 +167,11 @@ impl App {
             ("POST", "send-unasked") => return self.send_unasked().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
             ("POST", "pay") => return self.pay(from_slice(&body)?).await,
+            ("GET", "payment-runs") => return self.payment_runs(),
+            ("POST", "payment-run") => {
+                return self.make_payment_run(from_slice(name.as_bytes())?, body).await;
+            }
+            ("POST", "cancel-payment-run") => return self.cancel_payment_run(from_slice(&body)?).await,
             ("DELETE", "payments") => return Ok(self.close_payments()),
             ("POST", "confirm") => return self.confirm(from_slice(&body)?).await,
             ("POST", "confirm-listed") => return self.confirm_listed(&from_slice::<String>(&body)?).await,

@@ -47,7 +47,11 @@ pub struct Order {
 impl Order {
     fn paying(&self) -> Result<Paying> {
         let cents = self.open.as_deref().map(cents).transpose().map_err(anyhow::Error::msg)?;
-        Ok(Paying { bills: vec![Bill { key: Key::of(&self.invoice), cents }], booked: self.booked_through })
+        Ok(Paying {
+            bills: vec![Bill { key: Key::of(&self.invoice), cents }],
+            booked: self.booked_through,
+            request: None,
+        })
     }
 }
 
@@ -68,10 +72,12 @@ impl Payments {
                 Err(why @ (NoFigure::NotSaved | NoFigure::WaitsForRun(_))) if self.stage == Stage::Over => {
                     format!("Do not pay {bill} yet: {why}. “Pay” asks again.")
                 }
+                Err(why @ NoFigure::InPaymentRun(_)) => format!("Do not pay {bill} again: {why}."),
                 Err(why) => format!("Do not pay {bill} yet: {why}."),
             };
-            let may_help =
-                left.pay_cents.is_err_and(|it| !matches!(it, NoFigure::NotSaved | NoFigure::WaitsForRun(_)));
+            let may_help = left.pay_cents.is_err_and(|it| {
+                !matches!(it, NoFigure::NotSaved | NoFigure::WaitsForRun(_) | NoFigure::InPaymentRun(_))
+            });
             bills.push(json!({"message": message, "has_figure": left.pay_cents.is_ok(), "needs_amount": may_help, "invoice": invoice}));
         }
         let runs = if bills.is_empty() { Default::default() } else { session.firm.runs_with_setoffs()? };
@@ -88,12 +94,14 @@ pub fn figures_of_the_paid(
 ) -> Result<HashMap<Key, String>> {
     let paid =
         view.lines.iter().filter(|it| it.held_back.as_ref().is_some_and(|it| it.reason == Reason::Paid));
-    let paying = Paying { bills: paid.map(|it| Bill { key: it.key, cents: None }).collect(), booked: None };
+    let paying =
+        Paying { bills: paid.map(|it| Bill { key: it.key, cents: None }).collect(), ..Paying::default() };
     if paying.bills.is_empty() {
         return Ok(HashMap::new());
     }
     let sentence = |left: LeftToPay| match left.pay_cents {
         Ok(cents) => format!("{} was left to pay.{}", money(session, cents), since(session, &left)),
+        Err(NoFigure::InPaymentRun(run)) => format!("It is in payment run {run}."),
         Err(why) => format!("Do not pay it yet: {why}. “Pay” asks again."),
     };
     let sentences = session.firm.left_to_pay(&paying, account)?.into_iter().map(sentence);

@@ -9,7 +9,7 @@ use gridlock_book::{Invoice, Padding, Side};
 use gridlock_bookkeeping::Severity;
 use gridlock_client::rules::{Change, Doubt, Files, Key, Rejection, Which};
 use gridlock_client::{Choices, Error, News, Sent, View};
-use gridlock_protocol::{Receipt, Refusal, RunId};
+use gridlock_protocol::{Account, Receipt, Refusal, RunId};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -193,12 +193,17 @@ impl App {
 
     /// A word on what is open must know of all setoffs, and of the other computers' files.
     async fn agreed_view(&self) -> Result<View> {
+        let account = self
+            .agreed_account()
+            .await?
+            .context("nothing was confirmed, since fewer than five servers agree. Try again")?;
+        Ok(self.session.firm.view(Some(&account))?)
+    }
+
+    /// Fetches what is new, and gives the account if five servers agree.
+    pub(super) async fn agreed_account(&self) -> Result<Option<Account>> {
         let session = Session { firm: self.session.firm.clone().with_timeout(TIMEOUT) };
-        let account = session.fetch().await?.account;
-        let account =
-            account.context("nothing was confirmed, since fewer than five servers agree. Try again")?;
-        self.note_account(&account);
-        Ok(session.firm.view(Some(&account))?)
+        Ok(session.fetch().await?.account.inspect(|it| self.note_account(it)))
     }
 
     pub async fn set_pay_day(self: &Arc<Self>, (invoice, date): (Invoice, Option<Date>)) -> Result<Value> {
@@ -227,7 +232,7 @@ impl App {
         Ok(has_a_book.into())
     }
 
-    async fn edit(self: &Arc<Self>, change: Change, words: String) -> Result<Value> {
+    pub(super) async fn edit(self: &Arc<Self>, change: Change, words: String) -> Result<Value> {
         self.start(|session, progress| {
             progress.changes.push(words);
             Ok(session.firm.enqueue(change)?)

@@ -30,6 +30,7 @@ mod options;
 mod outages;
 mod page;
 mod paying;
+mod payment_runs;
 mod payments;
 mod queue;
 mod refunds;

@@ -41,7 +41,7 @@ fn after_a_setoff() -> Desk {
     a
 }
 
-fn books_sent(a: &Desk) -> u64 {
+pub fn books_sent(a: &Desk) -> u64 {
     a.cooperative.newest_book("A").unwrap().sequence
 }
 

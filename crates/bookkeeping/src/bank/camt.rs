@@ -338,7 +338,7 @@ fn account(transaction: Node, side: Side) -> String {
     paths.map(|path| text_at(transaction, path)).concat()
 }
 
-fn texts(transaction: Node) -> Vec<String> {
+pub(super) fn texts(transaction: Node) -> Vec<String> {
     let mut texts = Vec::from_iter(select(transaction, "RmtInf/Ustrd").into_iter().map(whole_text));
     if texts.len() > 1 {
         // Some banks break the lines in the middle of a number.

@@ -1,8 +1,11 @@
-//! Bank statements as [evidence](Evidence). `camt` reads one file, and `purpose` an entry's text.
+//! Bank statements as [evidence](Evidence). `camt` reads one file, and `purpose` an entry's text. What goes to a bank
+//! is in `proposal` and `orders`.
 //!
 //! Nothing here decides which invoice is paid. A guess, such as an equal amount, only keeps evidence from fitting.
 
 pub(crate) mod camt;
+pub(crate) mod orders;
+pub(crate) mod proposal;
 mod purpose;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};

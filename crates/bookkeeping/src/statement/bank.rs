@@ -3,7 +3,8 @@
 use gridlock_book::Side;
 
 use super::{Heading, Row, Statement, StatementError};
-use crate::{Money, one_line};
+use crate::Money;
+use crate::markup::{element, group, text};
 
 /// The number of the clearing account.
 pub(crate) const ACCOUNT: &str = "GRIDLOCK";
@@ -156,23 +157,4 @@ impl Statement {
 /// Nine digits: the id's bytes as a number, modulo a prime.
 fn checksum(id: &str) -> u64 {
     id.bytes().fold(0, |sum, byte| (sum * 256 + u64::from(byte)) % 999_999_937)
-}
-
-/// Each step of the path is a name, which attributes may follow.
-fn element(path: &str, markup: impl AsRef<str>) -> String {
-    let wrap = |inner, tag: &str| format!("<{tag}>{inner}</{}>", tag.split(' ').next().unwrap_or(tag));
-    path.rsplit('/').fold(markup.as_ref().to_owned(), wrap) + "\n"
-}
-
-fn group(path: &str, elements: &[String]) -> String {
-    element(path, format!("\n{}", elements.concat()))
-}
-
-/// Neither format allows an empty element.
-fn text(path: &str, text: &str, max_chars: usize) -> String {
-    let allowed = one_line(text).replace(['\u{fffe}', '\u{ffff}'], " ");
-    match String::from_iter(allowed.chars().take(max_chars)).trim() {
-        "" => String::new(),
-        text => element(path, html_escape::encode_text(text)),
-    }
 }

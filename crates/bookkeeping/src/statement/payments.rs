@@ -1,10 +1,10 @@
 //! The setoffs as CSV, one payment to a row.
 
-use std::borrow::Cow;
 use std::io;
 
 use super::{Heading, Statement, side_name};
 use crate::Money;
+use crate::markup::cell;
 
 const HEADER: [&str; 10] = [
     "date",
@@ -26,17 +26,17 @@ impl Statement {
         // Without a byte order mark, Excel garbles every name with an accent.
         out.write_all("\u{feff}".as_bytes())?;
         let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(out);
-        csv.write_record(HEADER.map(text))?;
-        let reference = text(&self.reference());
+        csv.write_record(HEADER.map(cell))?;
+        let reference = cell(&self.reference());
         for row in self.invoices.iter().filter(|row| row.sums.setoff_cents > 0) {
             let amount = |cents: u64| format!("{:#}", Money::cents(cents));
             csv.write_record([
-                text(&self.heading.date),
-                text(side_name(row.side)),
-                text(&row.counterparty),
-                text(&row.name),
-                text(&row.number),
-                text(&self.heading.currency),
+                cell(&self.heading.date),
+                cell(side_name(row.side)),
+                cell(&row.counterparty),
+                cell(&row.name),
+                cell(&row.number),
+                cell(&self.heading.currency),
                 amount(row.sums.open_cents),
                 amount(row.sums.setoff_cents),
                 amount(row.sums.remainder_cents),
@@ -61,27 +61,4 @@ impl Statement {
             Some(_) => format!("Gridlock {runs} (sum: leave out what you have booked of it already)"),
         }
     }
-}
-
-/// In quotation marks, also if it has only digits: invoice `0042` is not the number 42.
-fn text(cell: &str) -> String {
-    format!("\"{}\"", inert(cell).replace('"', "\"\""))
-}
-
-/// A supplier chooses the name and number on its e-invoice, and a spreadsheet would run one that
-/// looks like a formula. An apostrophe makes it text. It is also needed after a semicolon, where a
-/// spreadsheet that is set for decimal commas starts a new cell.
-fn inert(cell: &str) -> Cow<'_, str> {
-    const FORMULA: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
-    if !cell.contains(FORMULA) {
-        return cell.into();
-    }
-    let mut text = String::new();
-    for piece in cell.split_inclusive([';', '\t', '\r', '\n']) {
-        if piece.trim_start_matches(|c: char| c.is_whitespace() || c == '"').starts_with(FORMULA) {
-            text.push('\'');
-        }
-        text.push_str(piece);
-    }
-    text.into()
 }

@@ -9,7 +9,7 @@ use gridlock_protocol::{Account, Receipt, RunId};
 
 use super::{Firm, pending::closed, send::Sent};
 use crate::Error;
-use crate::rules::{Bill, Change, Key, NoFigure, Paying, Sheet};
+use crate::rules::{Bill, Change, Facts, Key, NoFigure, NoTransfers, Paying, Sheet, Transfers};
 
 /// The pauses between questions about a closed run double from the first to the last.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
@@ -60,7 +60,7 @@ impl BillToPay {
     /// The change that takes these out. `booked_through` is the last run whose setoffs their amounts show.
     pub fn paying(bills: &[Self], booked_through: Option<RunId>) -> Paying {
         let bills = bills.iter().map(|it| Bill { key: it.key(), cents: it.amount_cents }).collect();
-        Paying { bills, booked: booked_through }
+        Paying { bills, booked: booked_through, request: None }
     }
 }
 
@@ -76,10 +76,21 @@ impl Firm {
         &self,
         bills: &[BillToPay],
         booked_through: Option<RunId>,
-        mut watch: impl FnMut(PayProgress),
+        watch: impl FnMut(PayProgress),
     ) -> Result<PaymentAdvice, Error> {
-        let firm = self.at_pace();
         let paying = BillToPay::paying(bills, booked_through);
+        let sent = self.take_out_to_pay(&paying, watch).await?;
+        let bills = self.left_to_pay(&paying, Some(&sent.account))?;
+        Ok(PaymentAdvice { sent, bills })
+    }
+
+    /// The sendings and the waits of [`Self::pay`]. For a payment run, [`Self::transfers`] then says what to pay.
+    pub async fn take_out_to_pay(
+        &self,
+        paying: &Paying,
+        mut watch: impl FnMut(PayProgress),
+    ) -> Result<Sent, Error> {
+        let firm = self.at_pace();
         firm.enqueue(Change::Pay(paying.clone()))?;
         let mut sent = firm.send_and_report(|receipt| watch(PayProgress::Receipt(receipt))).await?;
         if let Some(last) = closed(&sent.account).last() {
@@ -88,14 +99,29 @@ impl Firm {
             firm.enqueue(Change::Pay(paying.clone()))?;
             sent = firm.send_and_report(|receipt| watch(PayProgress::Receipt(receipt))).await?;
         }
-        let bills = firm.left_to_pay(&paying, Some(&sent.account))?;
-        Ok(PaymentAdvice { sent, bills })
+        Ok(sent)
     }
 
-    /// The figures that the newest saved book has for these bills. It needs no network, and stores nothing. The account
-    /// is that of the last fetch or sending, if five servers agreed.
-    pub fn left_to_pay(&self, paying: &Paying, account: Option<&Account>) -> Result<Vec<LeftToPay>, Error> {
+    /// What the newest saved book has for a payment run's request. It needs no network, and stores nothing.
+    pub fn transfers(
+        &self,
+        paying: &Paying,
+        account: &Account,
+    ) -> Result<Result<Transfers, NoTransfers>, Error> {
+        // A change that waits may end a figure, and servers that were put back may hold a book with these bills again.
+        if self.has_unsaved_changes()? || self.restored()?.is_some() {
+            return Ok(Err(NoTransfers::Waits(NoFigure::NotSaved)));
+        }
         let sheet = self.sheet_of(self.newest()?)?;
+        Ok(sheet.transfers(paying, &self.facts_to_pay(&sheet, paying, Some(account))?))
+    }
+
+    fn facts_to_pay(
+        &self,
+        sheet: &Sheet,
+        paying: &Paying,
+        account: Option<&Account>,
+    ) -> Result<Facts, Error> {
         let published = self.gapless_through()?.unwrap_or_default();
         let reach = sheet.needs_runs_after(published).min(paying.booked.unwrap_or_default());
         let (mut facts, last_day, _) = self.facts_after(reach)?;
@@ -103,6 +129,14 @@ impl Firm {
             Some(account) => self.at_stake(account, &facts, last_day)?,
             None => None,
         };
+        Ok(facts)
+    }
+
+    /// The figures that the newest saved book has for these bills. It needs no network, and stores nothing. The account
+    /// is that of the last fetch or sending, if five servers agreed.
+    pub fn left_to_pay(&self, paying: &Paying, account: Option<&Account>) -> Result<Vec<LeftToPay>, Error> {
+        let sheet = self.sheet_of(self.newest()?)?;
+        let facts = self.facts_to_pay(&sheet, paying, account)?;
         // A confirmation that waits in the queue will put its bill back, and files may end its figure.
         let queued = self.has_unsaved_changes()?.then(|| self.sheet()).transpose()?;
         // Servers that were put back may hold a book with these bills again.

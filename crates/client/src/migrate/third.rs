@@ -481,6 +481,7 @@ impl From<Files> for rules::Files {
             closed: files.closed,
             respelled: files.respelled,
             references: BTreeSet::new(),
+            collected: BTreeSet::new(),
             has_a_booking_row: files.has_a_booking_row.0.unwrap_or(false),
         }
     }

@@ -60,8 +60,12 @@ impl Sheet {
                 }
             }
             Change::Withdraw(which) => self.withdraw(&which, is_late, facts),
-            Change::Pay(paying) => self.pay(&paying, facts),
-            Change::Confirm(_) if is_overtaken => Err(Rejection::Overtaken),
+            Change::Pay(paying) => match paying.request {
+                Some(request) => self.pay_in_a_run(&paying, request, is_late, facts),
+                None => self.pay(&paying, facts),
+            },
+            Change::Confirm(_) | Change::CancelPaymentRun(_) if is_overtaken => Err(Rejection::Overtaken),
+            Change::CancelPaymentRun(number) => self.cancel_payment_run(number, given_ms),
             Change::Confirm(confirmation) => self.confirm(&confirmation, given_ms, facts),
             Change::Undo(which) => self.undo(&which, is_overtaken, given_ms, facts),
             Change::PayDay(which, day) => {

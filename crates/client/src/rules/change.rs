@@ -33,6 +33,8 @@ pub enum Change {
     Pad(Padding),
     /// All that a folder of release f74d5809 held.
     Migrate(Box<Sheet>),
+    /// Say that the [payment run](super::PaymentRun) with this number was not carried out.
+    CancelPaymentRun(u32),
 }
 
 /// A person's word on what they were shown.
@@ -194,6 +196,8 @@ pub struct Files {
     pub einvoices: Vec<Invoice>,
     /// What those ask a payment to quote, beside their numbers.
     pub references: BTreeSet<(Key, String)>,
+    /// The bills among them that are paid by direct debit.
+    pub collected: BTreeSet<Key>,
     /// See [`Evidence`].
     pub evidence: Vec<Evidence>,
     /// The invoices that a table's row shows as paid or cancelled.
@@ -398,6 +402,9 @@ pub enum Rejection {
     /// None that has it is withdrawn or closed.
     #[error("no such invoice is withdrawn or closed. To say what is open on one that waits, use `confirm`")]
     NothingToUndo,
+    /// It was never made, is cancelled already, or all its bills have long left the files.
+    #[error("there is no payment run {0}")]
+    NoSuchPaymentRun(u32),
     /// A bill and an invoice have it.
     #[error(
         "both you and that firm have issued an invoice with this number. Give --side payable or --side receivable"
@@ -450,6 +457,7 @@ impl Rejection {
             Self::NothingToAddTo => "book_expired",
             Self::BookEnded => "book_ended",
             Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
+            Self::NoSuchPaymentRun(_) => "no_such_payment_run",
             Self::WhichSide => "which_side",
             Self::Outdated => "outdated",
             Self::SayWhatIsOpen => "say_what_is_open",

@@ -34,6 +34,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
         einvoice.is_in_files = true;
         einvoice.was_exported |= row.exported.is_some() || listed.gone.contains_key(&key);
         row.seen = row.seen.max(today);
+        row.is_collected |= files.collected.contains(&key);
         let is_a_second_copy = !present.insert(key);
         if row.exported.is_some_and(|it| it.cents > 0) {
             // A date that has long passed must not hide the later one that the ledger gives.

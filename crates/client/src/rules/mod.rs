@@ -18,7 +18,7 @@
 //! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence`, `seen`, `quoted` |
 //! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
-//! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. | `paying`, `outdating` |
+//! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. No amount is in two payment runs. | `paying`, `outdating`, `payment_runs` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
 //!
@@ -43,6 +43,7 @@ mod marks;
 mod offer;
 mod outdating;
 mod paying;
+mod payment_runs;
 mod quoted;
 mod refused;
 mod remainders;
@@ -64,7 +65,8 @@ pub use self::{
     evidence::Stop,
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Hold, Offer, Offered, Reason, Refund, offer},
-    paying::{Bill, Figure, NoFigure, Paid, Paying},
+    paying::{Bill, Figure, NoFigure, Paid, Paying, Transfer, Way},
+    payment_runs::{NoTransfers, PaymentRun, Transfers},
     quoted::Quoted,
     seen::Seen,
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},

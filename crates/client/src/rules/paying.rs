@@ -21,6 +21,8 @@ pub struct Paying {
     pub bills: Vec<Bill>,
     /// The last run whose setoffs their amounts show, if the firm has said so.
     pub booked: Option<RunId>,
+    /// If they are for a [payment run](super::PaymentRun), a hash of what the firm has asked for.
+    pub request: Option<u64>,
 }
 
 /// One of those.
@@ -43,12 +45,46 @@ pub struct Paid {
     pub figure: Option<Figure>,
     /// The least of its figures that they have lowered. Only files bear out as much again.
     pub outdated_cents: Option<u64>,
+    /// Who pays it.
+    pub way: Way,
+}
+
+/// How a bill is paid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    /// The firm has asked for its figure, and may have paid that.
+    #[default]
+    ByHand,
+    /// It was taken out for a payment run, and none has it yet.
+    Reserved,
+    /// A payment run has it.
+    InRun(Transfer),
+}
+
+/// What a payment run pays on one bill.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// That run's number.
+    pub run: u32,
+    /// What goes to the bank.
+    pub cents: u64,
+    /// What was taken off for its account's credits.
+    pub credit_cents: u64,
+    /// What its list will have as open once the payment and all setoffs are booked.
+    pub rest_cents: u64,
+}
+
+impl Row {
+    /// Its part in a payment run.
+    pub(super) fn transfer(&self) -> Option<Transfer> {
+        if let Way::InRun(transfer) = self.paid?.way { Some(transfer) } else { None }
+    }
 }
 
 impl Paid {
     /// That of a bill which was [settled](super::Settled) and returns. No amount is believed, and its day is not known.
     pub(super) const SETTLED: Self =
-        Self { on: Day(0), awaits_entry: false, figure: None, outdated_cents: Some(0) };
+        Self { on: Day(0), awaits_entry: false, figure: None, outdated_cents: Some(0), way: Way::ByHand };
 }
 
 /// What is left to pay of a bill, with what the firm had said.
@@ -102,6 +138,21 @@ pub enum NoFigure {
     /// The debt may have been renumbered, billed anew or mistyped.
     #[error("run {0} is not booked, and set off another number or id that may be the same debt")]
     SetOffElsewhere(RunId),
+    /// A payment run has it.
+    #[error("it is in payment run {0}")]
+    InPaymentRun(u32),
+    /// For a payment run: it has had a figure, or the files show it as paid.
+    #[error("it went through `pay` before, or your files have shown it as paid")]
+    PaidBefore,
+    /// For a payment run: it may be disputed.
+    #[error("it is withdrawn")]
+    Withdrawn,
+    /// For a payment run: its supplier collects it.
+    #[error("its e-invoice says that it is collected by direct debit")]
+    Collected,
+    /// For a payment run that is repeated: it had no figure then.
+    #[error("it had no figure when this payment run was made")]
+    TooLate,
     /// Its amount is above what a run left, and not just by its setoffs.
     #[error("its amount is more than the {}.{:02} that run {run} left of it", left_cents / 100, left_cents % 100)]
     AboveRemainder {
@@ -125,28 +176,25 @@ impl NoFigure {
             Self::NotPublished(_) => "not_published",
             Self::MissingStatement(_) => "missing_statement",
             Self::SetOffElsewhere(_) => "set_off_elsewhere",
+            Self::InPaymentRun(_) => "in_payment_run",
+            Self::PaidBefore => "paid_before",
+            Self::Withdrawn => "withdrawn",
+            Self::Collected => "direct_debit",
+            Self::TooLate => "too_late",
             Self::AboveRemainder { .. } => "above_remainder",
         }
     }
 }
 
 impl Sheet {
-    /// An unknown number may be mistyped, or bill another anew. So it stops its account.
     pub(super) fn pay(&mut self, paying: &Paying, facts: &Facts) -> Outcome {
-        let mut unknown = BTreeMap::new();
-        for &Bill { key, cents } in &paying.bills {
-            let row = self.row(key);
-            if !row.is_in_files() && row.is_open() {
-                unknown.insert(key.scope(), Doubt::Payment { day: facts.now.day, cents });
-            }
-        }
-        unknown.into_iter().for_each(|(scope, doubt)| self.stop(scope, doubt, facts.now));
-        let figures = self.figures(paying, facts);
+        let figures = self.take_out_to_pay(paying, facts);
         for (&bill, cents) in paying.bills.iter().zip(figures) {
-            let row = self.row(bill.key);
-            row.note_going_out(facts);
-            let paid =
-                row.paid.get_or_insert(Paid { on: facts.now.day, awaits_entry: true, ..Paid::default() });
+            let Some(paid) = self.row(bill.key).paid.as_mut().filter(|it| !matches!(it.way, Way::InRun(_)))
+            else {
+                continue;
+            };
+            paid.way = Way::ByHand;
             if let Ok(cents) = cents
                 && !paid.figure.is_some_and(|it| it.answers(bill, paying.booked))
             {
@@ -156,6 +204,30 @@ impl Sheet {
         Ok(paying.bills.len())
     }
 
+    /// Gives their figures. An unknown number may be mistyped, or bill another anew. So it stops its account.
+    pub(super) fn take_out_to_pay(&mut self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
+        let mut unknown = BTreeMap::new();
+        for &Bill { key, cents } in &paying.bills {
+            let row = self.row(key);
+            if !row.is_in_files() && row.is_open() {
+                unknown.insert(key.scope(), Doubt::Payment { day: facts.now.day, cents });
+            }
+        }
+        unknown.into_iter().for_each(|(scope, doubt)| self.stop(scope, doubt, facts.now));
+        let figures = self.figures(paying, facts);
+        for bill in &paying.bills {
+            let row = self.row(bill.key);
+            row.note_going_out(facts);
+            row.paid.get_or_insert(Paid {
+                on: facts.now.day,
+                awaits_entry: true,
+                way: Way::Reserved,
+                ..Paid::default()
+            });
+        }
+        figures
+    }
+
     /// Of a saved sheet: the figure that it has for each bill, or why it has none.
     pub fn left_to_pay(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
         let left = |(&bill, anew): (&Bill, Result<u64, NoFigure>)| {
@@ -163,6 +235,9 @@ impl Sheet {
                 // A full backup has kept only its bar.
                 return anew.and_then(|cents| self.bars(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
             };
+            if let Some(transfer) = row.transfer() {
+                return Err(NoFigure::InPaymentRun(transfer.run));
+            }
             match row.paid.ok_or(NoFigure::NotSaved)?.figure {
                 Some(it) if it.answers(bill, paying.booked) || (bill.cents.is_none() && anew.is_err()) => {
                     Ok(it.cents)
@@ -174,7 +249,7 @@ impl Sheet {
     }
 
     /// The facts must reach back to [`Paying::booked`], or else to the first run.
-    fn figures(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
+    pub(super) fn figures(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
         let reckoning = Reckoning::new(self, facts, paying.booked);
         paying.bills.iter().map(|&bill| reckoning.figure(bill)).collect()
     }
@@ -197,7 +272,7 @@ struct Reckoning<'a> {
 
 impl Row {
     /// Whether the files have it as open, and nothing speaks against them.
-    fn is_plain(&self) -> bool {
+    pub(super) fn is_plain(&self) -> bool {
         self.is_in_files()
             && self.closed.is_none()
             && self.doubts.is_empty()

@@ -10,7 +10,8 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Doubt, Extent, Facts, Missing, Moment, Paid, Quoted, REMAINDER_RUNS, Seen, Settled, Stop, Trace,
+    Barred, Doubt, Extent, Facts, Missing, Moment, Paid, PaymentRun, Quoted, REMAINDER_RUNS, Seen, Settled,
+    Stop, Trace,
 };
 use crate::Choices;
 
@@ -131,6 +132,10 @@ pub struct Sheet {
     pub paid_lost_on: Option<Day>,
     /// See [`Settled`].
     pub settled: Settled,
+    /// The last few, oldest first.
+    pub payment_runs: Vec<PaymentRun>,
+    /// How many there have been.
+    pub payment_runs_made: u32,
     /// The lists' unallocated credits, by their own numbers.
     pub credits: BTreeMap<Key, u64>,
     /// See [`Export::ids_of_credits`](super::Export::ids_of_credits). They are only for display.
@@ -177,6 +182,8 @@ pub struct Row {
     pub seen: Day,
     /// When it will be paid, if the firm has said so.
     pub pay_day: Option<Day>,
+    /// Its e-invoice says that the supplier collects it, so it is paid when due whatever the firm does.
+    pub is_collected: bool,
     /// Only a person lifts this.
     pub is_withdrawn: bool,
     /// It has gone through `pay`.

@@ -3,6 +3,17 @@
 import { $, fill, guarded, option } from "./common.js";
 
 /**
+ * There is no default answer, and without runs no question.
+ * @param {HTMLSelectElement} booked
+ * @param {number[]} runs
+ */
+export function askWhatIsBooked(booked, runs) {
+  fill(booked, option("", "Please choose"), runs.toReversed().map((run) => option(run, `Those up to run ${run}`)), runs.length > 0 && option(runs[0] - 1, `None from run ${runs[0]} on`));
+  booked.required = runs.length > 0;
+  booked.parentElement?.toggleAttribute("hidden", runs.length === 0);
+}
+
+/**
  * The dialog stays until `use` has succeeded, and shows why it has not.
  * @param {{title: string, hint: string, action: string, runs?: number[]}} question With runs, it also asks which are booked.
  * @param {(amount: string, bookedThrough: number | null) => Promise<unknown>} use
@@ -16,9 +27,7 @@ export async function askAmount({ title, hint, action, runs = [] }, use) {
   fill($("amount-title"), title);
   fill($("amount-hint"), hint);
   fill($("amount-action"), action);
-  fill(booked, option("", "Please choose"), runs.toReversed().map((run) => option(run, `Those up to run ${run}`)), runs.length > 0 && option(runs[0] - 1, `None from run ${runs[0]} on`));
-  booked.required = runs.length > 0;
-  booked.parentElement?.toggleAttribute("hidden", runs.length === 0);
+  askWhatIsBooked(booked, runs);
   form.reset();
   alert.hidden = true;
   form.onsubmit = guarded(async () => {

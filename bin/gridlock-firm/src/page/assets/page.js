@@ -4,6 +4,7 @@ import { closeSuccess, hasSucceeded, showBar } from "./bar.js";
 import { bookLists, unsetPayDays } from "./book.js";
 import { $, bad, busy, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
 import { showInvitations } from "./invitations.js";
+import { paymentRuns } from "./payment-runs.js";
 import { showPayments } from "./payments.js";
 import { steadily } from "./pointer.js";
 import { start } from "./program.js";
@@ -140,7 +141,7 @@ const showStanding = inTurn(async () => {
     fill($("enrolment"), said.map((it) => [it, " "])).hidden = said.length === 0;
   });
   await ifChanged("sheet", sheet, async () => {
-    await Promise.all([showLists(), showFirm()]);
+    await Promise.all([showLists(), showFirm(), showPaymentRuns()]);
     reviewAgain();
   }).finally(showUnsent);
 });
@@ -256,6 +257,7 @@ async function withdrawAll(count) {
 }
 
 const showLists = bookLists({ queue, withdrawAll });
+const showPaymentRuns = paymentRuns(queue);
 
 const saveRequest = () => save(`join-${firm.id}.csv`, "text/csv", `id,key\n${firm.id},${firm.key}\n`);
 

@@ -33,8 +33,9 @@ impl Desk {
     /// Runs a command in this computer's folder. Words that name files are taken from the scene's directory.
     pub fn type_in(&self, words: &[&str], json: bool) -> Printed {
         let locate = |&word: &&str| {
-            let is_file =
-                [".csv", ".json", ".txt"].iter().any(|it| word.ends_with(it)) || self.path(word).exists();
+            let is_file = [".csv", ".json", ".txt"].iter().any(|it| word.ends_with(it))
+                || word.ends_with(".xml")
+                || self.path(word).exists();
             if is_file { self.path(word) } else { word.into() }
         };
         let has_files = words.iter().any(|it| *it == "inbox" || it.ends_with(".csv"));

@@ -1,0 +1,77 @@
+//! Payment runs on the page. It does not wait for a closed run: the firm asks again once that is published.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail};
+use gridlock_book::Side;
+use gridlock_bookkeeping::Source;
+use gridlock_client::closed_runs;
+use gridlock_client::rules::Change;
+use gridlock_protocol::date_of;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{App, SHOWN};
+use crate::failure;
+use crate::payees::Accounts;
+use crate::payment_run::{Plan, Request, Written};
+use crate::reading::Given;
+
+#[derive(Deserialize)]
+pub struct Order {
+    #[serde(flatten)]
+    request: Request,
+    /// That of a proposal or a table, if one comes with it.
+    file_name: Option<String>,
+}
+
+impl App {
+    /// What the form needs.
+    pub fn payment_runs(&self) -> Result<Value> {
+        let firm = &self.session.firm;
+        let made = firm.sheet()?.payment_runs.into_iter().rev();
+        let made = Vec::from_iter(
+            made.map(|it| json!({"number": it.number, "date": date_of(it.day), "bills": it.bills})),
+        );
+        Ok(json!({"made": made, "runs": firm.runs_with_setoffs()?, "from": Accounts::of(firm)?.own}))
+    }
+
+    pub async fn make_payment_run(
+        self: &Arc<Self>,
+        Order { request, file_name }: Order,
+        bytes: Vec<u8>,
+    ) -> Result<Value> {
+        let mut given = Given::default();
+        if let Some(name) = file_name {
+            given.sources.push(Source { side: Some(Side::Payable), ..Source::new(name, bytes) });
+            given.written.push(self.session.firm.client().now());
+        }
+        self.agreed_account()
+            .await?
+            .context("nothing was taken out, since fewer than five servers agree. Try again")?;
+        let mut plan = None;
+        let started = self.start(|session, progress| {
+            let paying = plan.insert(Plan::of(session, request, given)?).paying.clone();
+            progress.add("taking out the bills of a payment run".into());
+            Ok(session.firm.enqueue(Change::Pay(paying))?)
+        });
+        match started.await.map_err(|error| (failure::as_json(&error), error)) {
+            Err((report, _)) if report["unknown_payees"].is_array() => return Ok(report),
+            started => started.map_err(|it| it.1)?,
+        };
+        self.progress.subscribe().wait_for(|it| !it.is_sending).await?;
+        let account = self.account.borrow().clone().context("the servers have not answered")?;
+        // Whether or not it has one of these bills, or servers would see which by the firm's asking again.
+        if let Some(run) = closed_runs(&account).last() {
+            bail!("run {run} has closed, so pay nothing yet. Ask again once it is published");
+        }
+        let Written { file, mut sentences, report } =
+            plan.context("nothing was asked")?.finish(&self.session, &account)?;
+        sentences.drain(..sentences.len().saturating_sub(SHOWN));
+        Ok(json!({"file": file, "sentences": sentences, "payment_run": report["payment_run"]}))
+    }
+
+    pub async fn cancel_payment_run(self: &Arc<Self>, number: u32) -> Result<Value> {
+        self.edit(Change::CancelPaymentRun(number), format!("cancelling payment run {number}")).await
+    }
+}

@@ -1,0 +1,339 @@
+//! A payment run, for the command and the page: from what the firm asks to the file for its bank. The client's rule
+//! decides every amount.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use gridlock_book::{normalise_firm_id, normalise_number};
+use gridlock_bookkeeping::{
+    Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Severity, Source, one_line,
+};
+use gridlock_client::BillToPay;
+use gridlock_client::rules::{Key, NoFigure, NoTransfers, Paying, PaymentRun, Transfer, Transfers};
+use gridlock_protocol::{Account, Digest, RunId, date_of, day_of};
+use jiff::civil::Date;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::bills::{bills_in, name, remedy};
+use crate::failure::Failure;
+use crate::payees::{self, Accounts, Payees, iban};
+use crate::reading::{Given, short};
+use crate::report::count;
+use crate::session::Session;
+
+/// What the firm asks for, beside its files.
+#[derive(Deserialize)]
+pub struct Request {
+    pub due_by: Option<Date>,
+    pub booked_through: Option<u64>,
+    /// Or else the file is a pain.001.
+    pub is_csv: bool,
+    pub from: Option<String>,
+    pub new_accounts: Vec<String>,
+}
+
+/// A request that has been read.
+pub struct Plan {
+    /// The change that takes its bills out.
+    pub paying: Paying,
+    /// One for each of those.
+    bills: Vec<BillToPay>,
+    form: Form,
+    left_out: Vec<Value>,
+    was_made_before: bool,
+}
+
+enum Form {
+    Proposal(Proposal),
+    /// An order for each bill, still without its amount.
+    Own {
+        orders: Vec<Order>,
+        accounts: Accounts,
+        payer: String,
+        is_csv: bool,
+    },
+}
+
+/// What a request has come to.
+pub struct Written {
+    /// Unless nothing is to pay.
+    pub file: Option<String>,
+    pub report: Value,
+    pub sentences: Vec<String>,
+}
+
+impl Plan {
+    /// Call it after a fetch. What the files say to lower a debt goes into the queue.
+    pub fn of(session: &Session, request: Request, given: Given) -> Result<Self> {
+        let (proposals, given) = given.split_off(Proposal::is_meant);
+        let usage = |message| Failure::new("usage", message);
+        ensure!(
+            proposals.len() + usize::from(request.due_by.is_some()) <= 1,
+            usage("give one proposal, or a day")
+        );
+        ensure!(proposals.is_empty() || !request.is_csv, usage("a proposal is written as .xml"));
+        let import = session.import_to_pay(&given)?;
+        let mut payees = payees::stored(&session.firm);
+        payees.extend(import.payees.clone());
+        let asked = if proposals.is_empty() { &given.sources } else { &proposals };
+        let mut files = Vec::from_iter(
+            asked.iter().filter(|_| request.due_by.is_none()).map(|it| Digest::of_bytes(&it.bytes)),
+        );
+        files.sort();
+        let hash = short(Digest::of("gridlock v4 payment run", &(request.due_by.map(day_of), files)));
+        let sheet = session.firm.sheet()?;
+
+        let mut left_out = Vec::new();
+        let (bills, form) = if let Some(source) = proposals.first() {
+            read_proposal(session, source, &payees, &mut left_out)?
+        } else if let Some(day) = request.due_by {
+            let due = sheet
+                .due_by(day_of(day), hash)
+                .into_iter()
+                .filter_map(|it| sheet.rows[&it.key].invoice.as_ref());
+            let bills = due.map(|it| {
+                let (counterparty, number) = (it.counterparty.clone(), it.number.clone());
+                (BillToPay { counterparty, number, amount_cents: None }, &*it.name)
+            });
+            make_orders(session, &request, bills.collect(), &payees, &mut left_out)?
+        } else {
+            let unsent = import.findings.iter().filter(|it| {
+                it.problem.severity() == Severity::LeftOut || matches!(it.problem, Problem::NotAMember(_))
+            });
+            left_out.extend(
+                unsent.map(|it| json!({"code": it.problem.code(), "message": format!("Left out: {it}.")})),
+            );
+            make_orders(session, &request, bills_in(&import)?, &payees, &mut left_out)?
+        };
+        let booked_through = session.take_in_to_pay(&given, &import, request.booked_through)?;
+        let paying = Paying { request: Some(hash), ..BillToPay::paying(&bills, booked_through.map(RunId)) };
+        Ok(Self { paying, bills, form, left_out, was_made_before: sheet.payment_run(hash).is_some() })
+    }
+
+    /// Call it once its change is saved, and all runs that had closed by then are over.
+    pub fn finish(self, session: &Session, account: &Account) -> Result<Written> {
+        let Self { paying, bills, form, mut left_out, was_made_before } = self;
+        let Transfers { run, bills: transfers } =
+            session.firm.transfers(&paying, account)?.map_err(refusal)?;
+        let mut paid = Vec::new();
+        for (bill, &transfer) in bills.iter().zip(&transfers) {
+            match transfer {
+                Ok(Transfer { cents: 0, credit_cents: 0, .. }) => left_out.push(omission(bill, "set_off", "it is wholly set off")),
+                Ok(Transfer { cents: 0, .. }) => left_out.push(omission(bill, "credited", "credits cover it")),
+                Ok(Transfer { cents, credit_cents, .. }) => paid.push(
+                    json!({"counterparty": bill.counterparty, "number": bill.number, "pay_cents": cents, "credit_cents": credit_cents}),
+                ),
+                Err(why @ (NoFigure::NeedsAmount | NoFigure::NotListed)) => left_out.push(omission(
+                    bill,
+                    why.code(),
+                    &format!("{why}. Send newer files or `confirm` it, for the next payment run"),
+                )),
+                Err(why) => left_out.push(omission(bill, why.code(), &format!("{why}. {}", remedy(why)))),
+            }
+        }
+        let amounts = transfers.iter().map(|it| it.map_or(0, |it| it.cents));
+        let (file, amounts) = match form {
+            Form::Proposal(proposal) => {
+                let by_key =
+                    HashMap::<Key, u64>::from_iter(paying.bills.iter().map(|it| it.key).zip(amounts));
+                let (file, amounts) = proposal.rewrite(|it| by_key[&as_bill(it).key()]);
+                for (transfer, _) in proposal
+                    .transfers
+                    .iter()
+                    .zip(&amounts)
+                    .filter(|(it, cents)| **cents == 0 && it.lists_credits())
+                {
+                    left_out.push(omission_of(
+                        transfer,
+                        "credited",
+                        "its credits cover what is left of its bills",
+                    ));
+                }
+                (file, amounts)
+            }
+            Form::Own { orders, accounts, payer, is_csv } => {
+                accounts.store(&session.firm)?;
+                let orders = orders.into_iter().zip(amounts).map(|(order, cents)| Order { cents, ..order });
+                let orders = Vec::from_iter(orders.filter(|it| it.cents > 0));
+                let amounts = orders.iter().map(|it| it.cents).collect();
+                let orders = run.filter(|_| !orders.is_empty()).map(|run| Orders {
+                    run: run.number,
+                    message_id: format!("GL{}-{}-{:08X}", run.number, date_of(run.day), run.request as u32),
+                    date: date_of(run.day),
+                    currency: session.currency().to_owned(),
+                    orders,
+                });
+                let own = accounts.own.unwrap_or_default();
+                (orders.map(|it| if is_csv { it.to_csv() } else { it.to_pain(&payer, &own) }), amounts)
+            }
+        };
+        let total: u128 = transfers.iter().flatten().map(|it| u128::from(it.cents)).sum();
+        let in_file = amounts.iter().filter(|&&it| it > 0).count();
+        let mut sentences =
+            Vec::from_iter(left_out.iter().filter_map(|it| Some(it["message"].as_str()?.to_owned())));
+        if let Some(PaymentRun { number, day, .. }) = run {
+            let (bills, total) = (count(paid.len(), "bill"), Money::total(total));
+            sentences.push(format!("Payment run {number} pays {} {total} on {bills}.", session.currency()));
+            sentences.extend(
+                was_made_before.then(|| {
+                    format!("It was made on {}: see that the bank has not had it yet.", date_of(day))
+                }),
+            );
+        }
+        sentences.extend(file.is_some().then(|| format!("Its file has {}.", count(in_file, "transfer"))));
+        let report = json!({
+            "payment_run": run.map(|it| it.number),
+            "is_repeated": was_made_before,
+            "bills": paid,
+            "pay_cents": total,
+            "transfers": in_file,
+            "left_out": left_out,
+        });
+        Ok(Written { file, report, sentences })
+    }
+}
+
+fn as_bill(it: &ProposedBill) -> BillToPay {
+    BillToPay {
+        counterparty: it.counterparty.clone(),
+        number: it.number.clone(),
+        amount_cents: Some(it.cents),
+    }
+}
+
+fn read_proposal(
+    session: &Session,
+    source: &Source,
+    payees: &Payees,
+    left_out: &mut Vec<Value>,
+) -> Result<(Vec<BillToPay>, Form)> {
+    let view = session.firm.view(None)?;
+    let listed = Vec::from_iter(view.lines.iter().map(|it| (&it.invoice, it.left_cents)));
+    let proposal = Proposal::read(source, session.currency(), &listed, payees, &session.settings()?)
+        .map_err(|finding| {
+            Failure::new("findings", format!("nothing was taken out, so pay nothing. {finding}"))
+        })?;
+    let mut bills = Vec::new();
+    let mut unknown = Vec::new();
+    for transfer in &proposal.transfers {
+        match &transfer.purpose {
+            Purpose::Other => {}
+            Purpose::Bills(own) => bills.extend(own.iter().map(as_bill)),
+            Purpose::UnknownPayee => unknown.push(&transfer.payee),
+            Purpose::Unclear => left_out.push(omission_of(
+                transfer,
+                "unclear_transfer",
+                "its text and its amount do not show which bills it pays, or an earlier transfer has one of them. Send \
+                 your open invoices and repeat this, or `pay` those bills by their numbers",
+            )),
+        }
+    }
+    unknown.sort();
+    unknown.dedup();
+    if !unknown.is_empty() {
+        let message = format!(
+            "nothing was taken out, so pay nothing. These payees may be members: {unknown:?}. Say once who each is, on the \
+             page or with `{} contact NAME ID` (or `--not-a-member`)",
+            crate::program()
+        );
+        bail!(Failure::new("unknown_party", message).with_report(json!({"unknown_payees": unknown})));
+    }
+    Ok((bills, Form::Proposal(proposal)))
+}
+
+/// A bill without a sound account is in no pain.001, and so stays as it is.
+fn make_orders(
+    session: &Session,
+    request: &Request,
+    asked: Vec<(BillToPay, &str)>,
+    payees: &Payees,
+    left_out: &mut Vec<Value>,
+) -> Result<(Vec<BillToPay>, Form)> {
+    let mut accounts = Accounts::of(&session.firm)?;
+    accounts.own = request.from.as_deref().map(iban).transpose()?.or(accounts.own);
+    ensure!(
+        request.is_csv || accounts.own.is_some(),
+        Failure::new("no_account", "nothing was taken out: say once from which account you pay (--from)")
+    );
+    let accepted = request
+        .new_accounts
+        .iter()
+        .map(|it| iban(it))
+        .collect::<Result<Vec<_>>>()
+        .context("nothing was taken out")?;
+    let (mut bills, mut orders) = (Vec::new(), Vec::new());
+    let unknown = Payee::default();
+    for (bill, name) in asked {
+        let id = normalise_firm_id(&bill.counterparty);
+        let payee = payees.get(&(id.clone(), normalise_number(&bill.number))).unwrap_or(&unknown);
+        let account = match (accounts.choose(&id, payee, &accepted), payee.accounts.first()) {
+            (Some(account), _) => account,
+            _ if payee.is_collected => String::new(),
+            (None, None) if request.is_csv => String::new(),
+            (None, None) => {
+                let why = "no e-invoice here gives its IBAN. Name its e-invoice too, or write a .csv, or use your ledger's proposal";
+                left_out.push(omission(&bill, "no_account", why));
+                continue;
+            }
+            (None, Some(new)) => {
+                let why = format!(
+                    "its account {new} is not the one that this supplier had. Ask the supplier, and then give it as a new account (--new-account)"
+                );
+                left_out.push(omission(&bill, "changed_account", &why));
+                continue;
+            }
+        };
+        let BillToPay { counterparty, number, .. } = bill.clone();
+        orders.push(Order {
+            counterparty,
+            name: name.to_owned(),
+            number,
+            cents: 0,
+            account,
+            reference: payee.reference.clone(),
+        });
+        bills.push(bill);
+    }
+    // A supplier may misname its buyer, so most of them decide.
+    let mut names = HashMap::<&str, usize>::new();
+    payees
+        .values()
+        .filter(|it| !it.payer.is_empty())
+        .for_each(|it| *names.entry(&it.payer).or_default() += 1);
+    let payer = names
+        .into_iter()
+        .max_by_key(|&(name, count)| (count, name))
+        .map_or(session.firm.id().as_str(), |it| it.0);
+    Ok((bills, Form::Own { orders, accounts, payer: payer.to_owned(), is_csv: request.is_csv }))
+}
+
+fn omission(bill: &BillToPay, code: &str, why: &str) -> Value {
+    let message = format!("Left out: {}, since {why}.", name(bill));
+    json!({"counterparty": bill.counterparty, "number": bill.number, "code": code, "message": message})
+}
+
+fn omission_of(transfer: &gridlock_bookkeeping::Transfer, code: &str, why: &str) -> Value {
+    let (amount, payee) = (Money::cents(transfer.cents), one_line(&transfer.payee));
+    let message =
+        format!("Left out: the transfer of {amount} to {payee} in line {}, since {why}.", transfer.line);
+    json!({"line": transfer.line, "code": code, "message": message})
+}
+
+fn refusal(why: NoTransfers) -> Failure {
+    match why {
+        NoTransfers::Waits(why) => Failure::new(
+            why.code(),
+            format!("the bills are taken out, but one cannot be paid yet: {why}. {}", remedy(why)),
+        ),
+        NoTransfers::Outdated(PaymentRun { number, day, .. }) => Failure::new(
+            "payment_run_outdated",
+            format!(
+                "that is payment run {number} of {}, and its file cannot be written again: your files have since shown \
+                 some of its bills as paid, lower or in doubt, or this computer lacks their accounts. If the bank has never \
+                 carried it out, cancel it (`pay --cancel {number}`)",
+                date_of(day)
+            ),
+        ),
+    }
+}
