@@ -197,6 +197,15 @@ pub fn describe_second_result(run: RunId) -> String {
     )
 }
 
+pub fn describe_restoration(kept_through: RunId, known_through: RunId, first_run: RunId) -> String {
+    format!(
+        "The operators have restored the cooperative from a backup of run {kept_through}, and it goes on with run \
+         {first_run}. Your book must be sent again, which `watch` does by itself. Your statements stay in force. If a \
+         run came between {known_through} and {first_run}, its statement is lost: ask the operators, and then book what \
+         your partners' notices show of it before you pay. Give your partners your notices of runs after {kept_through}."
+    )
+}
+
 pub fn describe_taken_as_booked(run: RunId) -> String {
     format!("These amounts take all setoffs up to run {run} for booked, since you have not said otherwise.")
 }

@@ -80,6 +80,9 @@ impl Matter {
                 Self::new(error.code(), format!("Take care: {error}."))
             }
             News::SecondResult { run } => Self::new("second_result", report::describe_second_result(*run)),
+            &News::Restoration { kept_through, known_through, first_run } => {
+                Self::new("restoration", report::describe_restoration(kept_through, known_through, first_run))
+            }
         }
     }
 
@@ -229,6 +232,7 @@ impl Standing {
                 News::FromElsewhere => report["was_from_elsewhere"] = json!(true),
                 News::Restored(restore) => report["restore"] = json!(restore),
                 News::SecondResult { .. } => report["has_a_second_result"] = json!(true),
+                News::Restoration { .. } => report["restoration"] = json!(news)["restoration"].take(),
             }
         }
         if !dropped.is_empty() {

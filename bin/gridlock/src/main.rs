@@ -56,7 +56,7 @@ enum Command {
     Charter(charter::Args),
     /// A firm's own tool: its key, its book, its statements and its web page.
     Firm(gridlock_firm::Args),
-    /// Set up, run or recover one operator's server.
+    /// Set up, run, back up or recover one operator's server.
     Server(server::Args),
 }
 

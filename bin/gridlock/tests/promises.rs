@@ -53,3 +53,26 @@ fn three_nights_by_the_clock() {
     assert!(verdict.violations.is_empty(), "{verdict}\nThe history and logs are in {}", dir.keep().display());
     assert!(verdict.runs == 3 && verdict.cleared_cents > 0, "it tested nothing: {verdict}");
 }
+
+/// Five copies are made on five mornings, with a refresh among them. Each restore loses a run, and the second is from
+/// the same copies. Another refresh comes right after it.
+#[test]
+#[ignore = "a long campaign"]
+fn a_cooperative_is_restored_twice_from_backups_of_different_ages() {
+    use nights::Fault::{None, Refreshed, Restored};
+    let dir = TempDir::new().unwrap();
+    let faults = vec![None, None, None, Refreshed, None, None, Restored, Restored, Refreshed, None];
+    let plan = nights::Plan {
+        seed: 1,
+        nights: faults.len() as u32,
+        firms: 6,
+        expiry_runs: 3,
+        retention_runs: 4,
+        faults,
+        extras: false,
+        patience_s: 300,
+    };
+    let verdict = nights::play(env!("CARGO_BIN_EXE_gridlock").as_ref(), dir.path(), &plan).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}\nThe history and logs are in {}", dir.keep().display());
+    assert!(verdict.runs == 10 && verdict.cleared_cents > 0, "it tested nothing: {verdict}");
+}

@@ -64,6 +64,8 @@ pub enum Query {
     Nights,
     /// Whether it saves books. That cannot be checked either, and only times a restart.
     IsReady,
+    /// Its signature on its newest [restore point](gridlock_protocol::RestorePoint).
+    RestorePoint(gridlock_protocol::VariantSince<4, ()>),
 }
 
 impl Query {
@@ -81,9 +83,12 @@ impl Query {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
             Self::Nights => list_len(answer)? <= gridlock_protocol::Night::KEPT,
             Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
-            Self::Log(_) | Self::Amendments { .. } | Self::Circuit | Self::IsReady | Self::Piece { .. } => {
-                answer.len() <= MAX_PLAIN_ANSWER_BYTES
-            }
+            Self::Log(_)
+            | Self::Amendments { .. }
+            | Self::Circuit
+            | Self::IsReady
+            | Self::Piece { .. }
+            | Self::RestorePoint(_) => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
         };
         is_in_proportion.then(|| decode(answer).ok())?
     }

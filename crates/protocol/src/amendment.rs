@@ -5,7 +5,10 @@ use gridlock_sharing::ServerId;
 use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
 
-use crate::{Charter, CharterError, Digest, Endorsed, Invalid, QUORUM, RunId, Signable, Terms, version_of};
+use crate::{
+    Charter, CharterError, Digest, Endorsed, Invalid, QUORUM, RestorePoint, RunId, Signable, Since, Terms,
+    version_of,
+};
 
 /// Five operators' wish that other terms be in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +46,9 @@ pub struct Enactment {
     pub first_undecided: RunId,
     /// The view and the hash of the block at whose end it took effect.
     pub block: (u64, Digest),
+    /// If it is a *restoration*, the point from which the cooperative begins again. No log has enacted that: an
+    /// operator signs it once its server has left the old log, and its block never existed.
+    pub restores: Since<4, RestorePoint>,
 }
 
 impl Enactment {
@@ -101,34 +107,40 @@ impl Charter {
         self.enactments.iter().skip(known as usize).take(Enactment::MAX_AN_ANSWER).cloned().collect()
     }
 
-    /// How often an operator has been replaced.
+    /// How often an operator has been replaced, or the cooperative restored.
     pub fn epoch(&self) -> u32 {
-        self.replacements().count() as u32
+        self.epoch_changes().count() as u32
+    }
+
+    /// How often an operator has been replaced.
+    pub fn replacements(&self) -> u32 {
+        self.epoch_changes().filter(|it| it.gap().is_none()).count() as u32
     }
 
     /// Terms with the keys of `epoch`, if that has begun, and had not ended when `run` was published.
     pub(crate) fn attesters_of(&self, run: RunId, epoch: u32) -> Option<&Terms> {
         let had_ended =
-            self.replacements().nth(epoch as usize).is_some_and(|end| end.first_unpublished <= run);
-        let later = self.replacements().map(|it| &it.amendment.terms);
+            self.epoch_changes().nth(epoch as usize).is_some_and(|end| end.first_unpublished <= run);
+        let later = self.epoch_changes().map(|it| &it.amendment.terms);
         [&self.founding].into_iter().chain(later).nth(epoch as usize).filter(|_| !had_ended)
     }
 
-    /// The enactments that replaced an operator, oldest first.
-    pub fn replacements(&self) -> impl Iterator<Item = &Enactment> {
+    /// The enactments that began an epoch, oldest first.
+    pub fn epoch_changes(&self) -> impl Iterator<Item = &Enactment> {
         let enactments = self.enactments.iter().map(|it| &it.message);
-        let replaces = |(it, before): &(&Enactment, &Terms)| {
-            it.amendment.terms.seats_changed_from(before).next().is_some()
+        let begins_one = |(it, before): &(&Enactment, &Terms)| {
+            it.gap().is_some() || it.amendment.terms.seats_changed_from(before).next().is_some()
         };
-        enactments.zip(self.all_terms()).filter(replaces).map(|(enactment, _)| enactment)
+        enactments.zip(self.all_terms()).filter(begins_one).map(|(enactment, _)| enactment)
     }
 
-    /// Whether servers that know each other by this charter do by `other` too: keys and addresses are the same.
+    /// Whether servers that know each other by this charter do by `other` too: the epoch, keys and addresses are the same.
     pub fn has_the_seats_of(&self, other: &Self) -> bool {
-        ServerId::ALL.into_iter().all(|seat| {
-            let [ours, theirs] = [self, other].map(|charter| charter.operator(seat));
-            (ours.key, ours.addresses()) == (theirs.key, theirs.addresses())
-        })
+        self.epoch() == other.epoch()
+            && ServerId::ALL.into_iter().all(|seat| {
+                let [ours, theirs] = [self, other].map(|charter| charter.operator(seat));
+                (ours.key, ours.addresses()) == (theirs.key, theirs.addresses())
+            })
     }
 
     /// Checks that `terms` may follow those in force, and gives the seat whose operator they replace.
@@ -220,9 +232,9 @@ impl Charter {
         let ends =
             self.enactments.iter().map(|it| RunId(it.message.open_run.0 - 1)).filter(|&end| end < published);
         let by_its_terms = |run: RunId| {
-            run.next().0.saturating_sub(self.terms_of(run).limits.statement_retention_runs.into())
+            self.runs_before(run.next(), self.terms_of(run).limits.statement_retention_runs.into())
         };
-        RunId(ends.map(by_its_terms).fold(by_its_terms(published), u64::max))
+        ends.map(by_its_terms).fold(by_its_terms(published), RunId::max)
     }
 
     fn terms_after(&self, has_come: impl Fn(&Enactment) -> bool) -> &Terms {

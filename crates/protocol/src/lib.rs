@@ -21,6 +21,7 @@ mod notice;
 mod publication;
 mod receipt;
 mod refresh;
+mod restoration;
 mod schedule;
 mod status;
 mod version;
@@ -44,6 +45,7 @@ pub use self::{
     publication::{AuditSeeds, AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     refresh::{Escrow, Refresh},
+    restoration::{Gap, RestorePoint},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, date_of, day_of},
     status::{Forecast, Health, Night, RunStatus, Status, Trips, WorkerHealth, WorkerStatus},
     version::{CIRCUIT, Since, VERSION, VariantSince, version_of},

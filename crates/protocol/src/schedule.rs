@@ -13,7 +13,7 @@ const DAYS_SEARCHED: usize = 34;
 const DAYS_COMPARED: usize = 366;
 const FIRST_DAY: Date = Date::constant(1970, 1, 1);
 
-/// Numbers the runs from 1, without gaps. The default, 0, is before all runs.
+/// Numbers the runs from 1. Only a restoration leaves a [gap](crate::Gap). The default, 0, is before all runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId(pub u64);
 

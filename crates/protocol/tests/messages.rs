@@ -406,6 +406,7 @@ fn replacement(charter: &Charter, signers: impl IntoIterator<Item = u8>) -> Endo
             first_unpublished: RunId(3),
             first_undecided: RunId(3),
             block,
+            restores: Default::default(),
         },
         signers,
     )

@@ -66,17 +66,21 @@ impl Secrets {
         books: &[KeptBook],
     ) -> io::Result<Self> {
         let last = state.last_refresh().map(|last| store.read_value::<Manifest>(last)).transpose()?;
+        // The seeds of audits from before a restoration are gone.
+        let is_in_escrow = |run| last.iter().flat_map(|last| &last.audits).any(|&(kept, _)| kept == run);
+        let mut audits: Vec<RunId> = state.published().keys().copied().collect();
+        audits.retain(|&run| Some(run) >= state.refreshed() || is_in_escrow(run));
         let own_seeds = last.and_then(|last| last.own_seeds.0).unwrap_or_default();
         if !own_seeds.iter().all(|&(_, part)| store.has_blob(part)) {
             return Err(io::Error::other("the last refresh is still being fetched"));
         }
-        let audits: Vec<RunId> = state.published().keys().copied().collect();
         let share = filled(lengths(books, &audits), |mut pieces| {
-            for ((&run, published), planes) in state.published().iter().zip(pieces.split_off(books.len())) {
+            for (&run, planes) in audits.iter().zip(pieces.split_off(books.len())) {
                 if let Some(Escrow { sealed, seeds }) = refresh::escrow_of_audit(store, state, run)? {
                     seeds.add_share(&Escrow::label(), &sealed, planes);
                 } else {
-                    let manifest: ResultManifest = store.read_value(published.outcome.manifest)?;
+                    let manifest: ResultManifest =
+                        store.read_value(state.published()[&run].outcome.manifest)?;
                     store.seeds.read(&manifest.audit_seeds(run))?.add_share_of_seeds(planes);
                 }
             }

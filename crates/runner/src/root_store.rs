@@ -13,6 +13,8 @@ use gridlock_platform::disk;
 use gridlock_protocol::{Digest, PublicKey, RunId, SecretKey};
 use serde::{Deserialize, Serialize};
 
+const OWN: &str = "roots";
+const COPIES: &str = "roots-of-peers";
 const FORMAT: u8 = 2;
 /// Its rows end before the code.
 const FORMAT_WITHOUT_CODES: u8 = 1;
@@ -49,12 +51,17 @@ impl Row {
     }
 }
 
+/// Where a runner that has `dir` keeps its copy of a `peer`'s roots, or else its own.
+pub fn folder_of_roots(dir: &Path, peer: Option<&PublicKey>) -> PathBuf {
+    peer.map_or_else(|| dir.join(OWN), |peer| dir.join(COPIES).join(peer.to_string()))
+}
+
 pub(crate) struct RootStore(PathBuf);
 
 impl RootStore {
     /// This server's own.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        Self::at(dir.join("roots"))
+        Self::at(dir.join(OWN))
     }
 
     /// Its copy of a peer's. That goes by the key, since an operator's successor has roots of its own.
@@ -145,7 +152,7 @@ impl RootStore {
     }
 
     fn copies(&self) -> PathBuf {
-        self.0.with_file_name("roots-of-peers")
+        self.0.with_file_name(COPIES)
     }
 
     fn write(&self, run: RunId, rows: &[Row]) -> io::Result<()> {

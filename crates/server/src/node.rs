@@ -10,7 +10,9 @@ use futures::{FutureExt, StreamExt};
 use gridlock_book::FirmTag;
 use gridlock_platform::network::Transport;
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{Charter, Invalid, PublicKey, QUORUM, Refusal, RunId, SecretKey, ServerId, encode};
+use gridlock_protocol::{
+    Charter, Invalid, PublicKey, QUORUM, Refusal, RunId, SecretKey, ServerId, Signature, encode,
+};
 
 use crate::amendments::Amendments;
 use crate::books::Books;
@@ -144,8 +146,7 @@ impl Core {
         loop {
             self.log.next_block().await;
             let now_ms = self.platform.unix_ms();
-            let is_wanted =
-                self.replica.state.read().calendar().wants(&self.enacted().terms().schedule, self.me, now_ms);
+            let is_wanted = self.replica.state.read().wants_reading(&self.enacted(), self.me, now_ms);
             if is_wanted && let Some(ticket) = self.submit(&Command::Clock(now_ms)) {
                 self.log.applied(ticket).await;
             }
@@ -177,6 +178,8 @@ pub struct Node {
     pub circuits: Arc<Circuits>,
     /// See [`Night::seconds`](gridlock_protocol::Night::seconds). Whoever runs the node fills it.
     pub seconds_of_nights: Arc<Mutex<BTreeMap<RunId, u32>>>,
+    /// Its signature on its newest [restore point](gridlock_protocol::RestorePoint). The same holds.
+    pub signature_on_point: Arc<Mutex<Option<Signature>>>,
     log_store: Arc<dyn Store>,
     book_store: Arc<dyn Store>,
 }
@@ -220,6 +223,7 @@ impl Node {
             amendments,
             circuits,
             seconds_of_nights: Arc::default(),
+            signature_on_point: Arc::default(),
             core,
             books,
             log_store,
@@ -275,6 +279,7 @@ impl Node {
             Some(Query::Piece { key, number }) => encode(&self.books.piece_for(from, key, number)),
             Some(Query::Nights) => encode(&*self.seconds_of_nights.lock()),
             Some(Query::IsReady) => encode(&(self.books.is_ready() && self.core.log.silent_for() <= SILENCE)),
+            Some(Query::RestorePoint(_)) => encode(&*self.signature_on_point.lock()),
             None => Vec::new(),
         }
     }

@@ -8,7 +8,9 @@ use gridlock_book::FirmTag;
 use gridlock_consensus::log::{BlockId, Machine};
 use gridlock_platform::clock;
 use gridlock_platform::sync::{Condvar, Mutex};
-use gridlock_protocol::{Charter, DecodeError, Digest, ServerId, decode, decode_up_to, encode};
+use gridlock_protocol::{
+    Charter, DecodeError, Digest, RestorePoint, RunId, ServerId, decode, decode_up_to, encode,
+};
 use gridlock_rules::run::RunState;
 
 use gridlock_consensus::halt::Halted;
@@ -38,6 +40,8 @@ pub struct Replica {
     runs_changed: (Mutex<()>, Condvar),
     /// Work for [`crate::books`].
     pub touched: Watched<Touched>,
+    /// The last published run and the encoded state just after it, until whoever runs the node has stored them.
+    pub unkept_point: Watched<Option<(RunId, Vec<u8>)>>,
     pub(crate) fingerprints: Mutex<Fingerprints>,
 }
 
@@ -51,6 +55,7 @@ impl Replica {
             runs: Watched::default(),
             runs_changed: Default::default(),
             touched: Watched::default(),
+            unkept_point: Watched::default(),
             fingerprints: Mutex::default(),
         }
     }
@@ -93,10 +98,16 @@ impl Machine for Replica {
             return self.fingerprints.lock().note_logged(author, run, hash);
         }
         let open = self.state.read().open_run();
+        let published = self.state.read().published();
         self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
         if self.state.read().open_run() != open {
             let hash = Digest::of_bytes(&self.snapshot());
             self.fingerprints.lock().note_own(open, hash);
+        }
+        let newly_published = self.state.read().published().filter(|&run| Some(run) > published);
+        if let Some(run) = newly_published.filter(|_| version >= RestorePoint::SINCE_VERSION) {
+            let state = self.snapshot();
+            self.unkept_point.update(|point| *point = Some((run, state)));
         }
     }
 

@@ -164,6 +164,7 @@ fn enactment(charter: &Charter, amendment: Amendment) -> Endorsed<Enactment> {
         first_unpublished,
         first_undecided: first_unpublished,
         block: (1, Digest([0; 32])),
+        restores: Default::default(),
     };
     fixtures::endorsed(charter, enactment, &ServerId::ALL[..QUORUM])
 }

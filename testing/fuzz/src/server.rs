@@ -49,6 +49,9 @@ pub const LIVE: Target = Target {
             log::Query::Chunk { view: 1, digest: Digest([0; 32]) },
         ];
         let rare = rare.map(|query| (QUERY, encode(&peers::Query::Log(query))));
+        let rare = rare
+            .into_iter()
+            .chain([(QUERY, encode(&peers::Query::RestorePoint(gridlock_protocol::VariantSince(()))))]);
         let all = requests.chain(heard).chain(rare).chain([(ENTRY, encode(&Command::Clock(1)))]);
         all.map(|(kind, bytes)| records::one(kind, &bytes)).collect()
     },

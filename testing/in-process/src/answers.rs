@@ -31,7 +31,9 @@ impl Cooperative {
                 )
             }),
             Request::Ask(asked) => self.servers().ask(me, &asked),
-            Request::Enactments(_) => Ok(Response::Enactments(Vec::new())),
+            Request::Enactments(known) => {
+                Ok(Response::Enactments(self.servers().log.charter.enactments_after(known)))
+            }
             Request::Status => Ok(Response::Status(self.servers().status().into())),
             Request::Time(_) => {
                 let ahead = self.faults().firms_clock_is_ahead_by;
@@ -117,11 +119,9 @@ impl Servers {
                 let bundle = self.statement(tag, run)?;
                 let root = self.books[&bundle.slice.book].root_of_shares(me, bundle);
                 let dateline = &Dateline::of(charter, &bundle.certificate.message);
-                let attestation = Attestation { firm: tag, run, dateline, epoch: 0, root };
-                Response::Attestation {
-                    epoch: 0,
-                    signature: operator_key(me).sign(charter.id(), &attestation),
-                }
+                let epoch = charter.epoch();
+                let attestation = Attestation { firm: tag, run, dateline, epoch, root };
+                Response::Attestation { epoch, signature: operator_key(me).sign(charter.id(), &attestation) }
             }
             Question::Escrow(..) | Question::OwnSeeds(_) => Refusal::NotYet.into(),
             Question::Audit(_) => Refusal::Unauthorised.into(),

@@ -151,6 +151,15 @@ impl Cooperative {
         *servers = Servers { now: servers.now, ..copy.clone() };
     }
 
+    /// Does with a copy what `gridlock server restore` does with a backup, and gives the run that is then open.
+    pub fn restore_from(&self, Backup(copy): &Backup) -> RunId {
+        let servers = &mut *self.servers();
+        let first_run = RunId::of_minute(servers.now.as_millisecond()).next();
+        let log = copy.log.restored(&servers.log.charter, first_run);
+        *servers = Servers { now: first_run.minute(), log, ..copy.clone() };
+        first_run
+    }
+
     /// Gives up the run in progress.
     pub fn abandon(&self) {
         self.servers().log.abandon();

@@ -23,6 +23,13 @@ impl Log {
         Self { charter, state: State::default(), before_close: State::default(), since_close: Vec::new() }
     }
 
+    /// As the operators would restore it, who have `charter` by now.
+    pub fn restored(&self, charter: &Charter, first_run: RunId) -> Self {
+        let charter =
+            fixtures::restored(charter, self.state.published().expect("no run is published"), first_run);
+        Self { state: self.state.clone().restored(&charter).unwrap(), ..Self::new(charter) }
+    }
+
     pub fn day_at(&self, time: Timestamp) -> Day {
         day_of(self.charter.terms().schedule.date_at(time))
     }

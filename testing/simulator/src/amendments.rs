@@ -98,7 +98,7 @@ fn trial(seed: u64) {
         settle(world).await;
         let state = world.api(world.honest().next().unwrap()).unwrap().node.core.replica.state.read().clone();
         assert!(
-            state.runs().refreshed() >= Some(world.newest_charter().replacements().last().unwrap().open_run)
+            state.runs().refreshed() >= Some(world.newest_charter().epoch_changes().last().unwrap().open_run)
         );
     });
 }

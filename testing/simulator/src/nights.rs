@@ -64,7 +64,7 @@ pub async fn story(world: &Arc<World>) {
         _ = join(firms, close_run_after_run(world)) => {}
     }
     settle(world).await;
-    let due = world.newest_charter().replacements().last().map(|replacement| replacement.open_run);
+    let due = world.newest_charter().epoch_changes().last().map(|replacement| replacement.open_run);
     let refreshed =
         || world.api(world.honest().next().unwrap()).unwrap().node.core.replica.runs.read().refreshed();
     if refreshed() < due {

@@ -38,6 +38,7 @@ mod refusals;
 mod reissues;
 mod remembering;
 mod renumbered;
+mod restorations;
 mod restores;
 mod rounds;
 mod rows;

@@ -125,10 +125,13 @@ pub fn describe(charter: &Charter) -> Report {
         lines.push(format!(
             "Amendments: {}, of which {} replaced an operator. Fingerprint, for firms to compare: {}",
             charter.amendments(),
-            charter.epoch(),
+            charter.replacements(),
             charter.digest()
         ));
     }
+    lines.extend(charter.gaps().map(|gap| {
+        format!("Restored from a backup of run {}, to go on with run {}.", gap.after, gap.before)
+    }));
     lines.extend(ServerId::ALL.map(|server| {
         let Operator { name, key, address, .. } = charter.operator(server);
         format!("  {server}  {key}  {name} at {address}")

@@ -195,7 +195,7 @@ impl Proposal {
         let charter = client.charter();
         let (is_due, claim) = match self {
             Self::Amend(wish) if matches!(charter.check_successor(&wish.message.terms), Ok(Some(_))) => (
-                is_witnessed(client, |status| status.replacements_allowed > charter.epoch()).await,
+                is_witnessed(client, |status| status.replacements_allowed > charter.replacements()).await,
                 "an operator may be replaced now, which only two may be within a year".into(),
             ),
             Self::Enrol(_) | Self::Suspension(_) | Self::Amend(_) => return Ok(()),

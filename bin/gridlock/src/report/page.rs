@@ -237,7 +237,9 @@ fn nights(charter: &Charter, figures: &Figures) -> String {
             1 => first.to_string(),
             _ => format!("{first} to {}", night.run.0 - 1),
         };
-        rows += &format!("<tr><th scope=row>{runs}<td colspan={} class=bad>Abandoned", heads.len() - 1);
+        let is_a_gap = charter.gaps().any(|gap| gap.contains(first));
+        let why = if is_a_gap { "Skipped by a restore" } else { "Abandoned" };
+        rows += &format!("<tr><th scope=row>{runs}<td colspan={} class=bad>{why}", heads.len() - 1);
     }
     format!("<section><h2>Nights</h2>{}</section>", table("Nights", &heads, &rows))
 }

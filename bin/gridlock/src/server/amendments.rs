@@ -7,7 +7,7 @@ use std::time::Duration;
 use gridlock_client::{Client, Host, System, Transport};
 use gridlock_net::{Link, PrivateNetworks};
 use gridlock_protocol::{Charter, ServerId};
-use gridlock_server::ServerDir;
+use gridlock_server::{ServerDir, Settings};
 use jiff::Timestamp;
 
 /// This machine, which calls only what its operator allows.
@@ -27,6 +27,11 @@ impl Host for Guarded {
     }
 }
 
+/// For a command on a server's machine. It needs a Tokio runtime.
+pub fn client_of(charter: Charter, settings: Settings) -> Client {
+    Client::on(Arc::new(Guarded(settings.private_networks)), charter)
+}
+
 /// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
 /// have given it its seat, or have been only on a disk that is lost.
 pub fn learns_of_amendments(dir: &ServerDir) -> bool {
@@ -34,7 +39,7 @@ pub fn learns_of_amendments(dir: &ServerDir) -> bool {
     let Ok(runtime) = tokio::runtime::Runtime::new() else { return false };
     runtime.block_on(async {
         let known = charter.amendments();
-        let client = Client::on(Arc::new(Guarded(settings.private_networks)), charter);
+        let client = client_of(charter, settings);
         client.follow_amendments().await;
         client.charter().amendments() > known && dir.store_charter(client.charter()).is_ok()
     })

@@ -1,6 +1,7 @@
 //! `gridlock server`: one operator's server.
 
 mod amendments;
+mod backup;
 mod last_words;
 
 use std::io::{self, IsTerminal};
@@ -90,6 +91,11 @@ enum Command {
         #[arg(long)]
         vote_at_once: bool,
     },
+    /// Copy all that is published to a folder, without any seed. The server may be running.
+    Backup(backup::BackupArgs),
+    /// Bring the cooperative back from a backup, after four disks or more were lost. Five operators must each run it:
+    /// read docs/back-up-and-restore.md first.
+    Restore(backup::RestoreArgs),
 }
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
@@ -122,8 +128,10 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             if matches!(stopped, ServerError::MustRestart | ServerError::Halted(_)) {
                 dir.note_orderly_stop();
             }
-            let may_be_outdated =
-                matches!(stopped, ServerError::Listen { .. } | ServerError::NotInCharter(_));
+            let may_be_outdated = matches!(
+                stopped,
+                ServerError::Listen { .. } | ServerError::NotInCharter(_) | ServerError::AwaitsRestoration
+            );
             if matches!(stopped, ServerError::MustRestart) || may_be_outdated && learns_of_amendments(&dir) {
                 return Err(start_afresh());
             }
@@ -141,6 +149,14 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             } else {
                 stopped.into()
             });
+        }
+        Command::Backup(args) => {
+            become_owner_of(&ServerDir::new(&args.dir))?;
+            backup::back_up(&args, json)?;
+        }
+        Command::Restore(args) => {
+            become_owner_of(&ServerDir::new(&args.dir))?;
+            backup::restore(&args, json)?;
         }
         Command::Recover { dir, vote_at_once } => {
             let dir = ServerDir::new(dir);

@@ -379,6 +379,10 @@ impl Client {
     }
 
     async fn with_seeds_from_escrow(&self, owner: &Owner, book: SealedBook) -> Result<SealedBook, Error> {
+        // No backup has the escrow.
+        if self.charter().epoch_changes().skip(book.header().epoch as usize).any(|it| it.gap().is_some()) {
+            return Err(Error::FalseEscrow);
+        }
         match self.open_escrow(owner, &book, Question::Escrow(owner.tag, book.id()), seeds_from).await {
             Err(Error::FalseEscrow) => {}
             outcome => return outcome,

@@ -48,7 +48,7 @@ impl Firm {
         let follows_a_fresh_start = sheet.awaits_files && sheet.fresh_start.is_some() && is_empty;
         let published =
             account.map_or_else(|| self.gapless_through(), |it| Ok(it.published))?.unwrap_or_default();
-        let mut needs_runs_after = sheet.needs_runs_after(published);
+        let mut needs_runs_after = sheet.needs_runs_after(self.before_recent_runs(published));
         let mut names = Vec::new();
         let mut queue = Vec::new();
         let mut applied = sheet.applied.clone();
@@ -86,7 +86,8 @@ impl Firm {
                     needs_runs_after = needs_runs_after.min(paying.booked.unwrap_or_default())
                 }
                 Change::Migrate(old) => {
-                    needs_runs_after = needs_runs_after.min(old.needs_runs_after(published));
+                    needs_runs_after =
+                        needs_runs_after.min(old.needs_runs_after(self.before_recent_runs(published)));
                     if let Some(id) = newest.and_then(|book| book.id) {
                         is_overtaken |= !self.is_under_present_key(id)?;
                     }
@@ -104,7 +105,8 @@ impl Firm {
             let last_day = if facts.published > published { Default::default() } else { last_day };
             facts.published = published;
             facts.at_stake = self.at_stake(account, &facts, last_day)?;
-            facts.has_lapsed = has_lapsed(account);
+            facts.skipped_runs = self.skipped_runs(published);
+            facts.has_lapsed = has_lapsed(account) && !self.is_to_be_sent_again(Some(account))?;
         }
         // Another program has sent these. Their own command still asks what came of them.
         let outcome = |change: Change| match apply(sheet.clone(), vec![change.into()], &facts).1.remove(0) {

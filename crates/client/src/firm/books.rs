@@ -70,7 +70,7 @@ impl Firm {
         self.newest()?.map_or(Ok(false), |newest| self.is_a_strangers(&newest))
     }
 
-    fn is_a_strangers(&self, book: &Admitted) -> Result<bool, Error> {
+    pub(super) fn is_a_strangers(&self, book: &Admitted) -> Result<bool, Error> {
         let Admitted { id, run: None, .. } = *book else { return Ok(false) };
         let sealed: Vec<BookId> = self.directory.read_or_default(SEALED)?;
         Ok(id.is_none_or(|id| !sealed.contains(&id)))
@@ -194,7 +194,8 @@ impl Firm {
             Some(id) if !self.directory.unreadable()?.books.contains(&id) => Some(self.open_book(id)?),
             _ => None,
         };
-        match book.as_deref().filter(|book| !book.is_under_an_earlier_key) {
+        let may_be_outdated = self.may_have_lost_successors(&newest)?;
+        match book.as_deref().filter(|book| !book.is_under_an_earlier_key && !may_be_outdated) {
             Some(OpenBook { format: Format::Current, sheet, .. }) => Ok(sheet.clone()),
             Some(OpenBook { format: Format::Later, .. }) => Err(Error::LaterBook),
             Some(OpenBook { format: Format::First, sheet, .. }) => {
@@ -212,7 +213,7 @@ impl Firm {
             }
             _ => {
                 let at_hand = self.books_at_hand()?;
-                let lacks_marks = self.lacks_a_book(&at_hand, newest.sequence)?;
+                let lacks_marks = may_be_outdated || self.lacks_a_book(&at_hand, newest.sequence)?;
                 let sheets = at_hand.iter().map(|book| book.sheet.clone());
                 let mut sheet = start_afresh(sheets, lacks_marks, newest.noticed);
                 // Earlier books have amounts that have rightly risen since.

@@ -41,7 +41,12 @@ impl Firm {
         self.check_not_restored()?;
         let before = self.gapless_through()?;
         let replies = loop {
-            let replies = self.client.account_replies(&self.owner).await?;
+            let replies = match self.client.account_replies(&self.owner).await? {
+                AccountReplies::Agreed(account) => {
+                    AccountReplies::Agreed(self.with_lost_book(*account)?.into())
+                }
+                unconfirmed => unconfirmed,
+            };
             match &replies {
                 AccountReplies::Agreed(account) => match self.catch_up(account).await {
                     Err(error) if self.is_outdated(account, &error).await => continue,
@@ -144,6 +149,7 @@ impl Firm {
             firm.fetch_book(newest.id()).await?;
         }
         self.note_admitted(account)?;
+        self.note_restoration(account)?;
         self.note_coverage(account)
     }
 

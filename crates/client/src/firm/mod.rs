@@ -12,6 +12,7 @@ mod notices;
 mod pay;
 mod pending;
 mod queue;
+mod restoration;
 mod restore;
 mod send;
 mod setoffs;
@@ -297,9 +298,10 @@ impl Firm {
             .transpose()
     }
 
-    /// Where the firm stands, by the word of five servers.
+    /// Where the firm stands, by the word of five servers. After a restoration it names this folder's newest book,
+    /// which is in no run, if the servers have lost that.
     pub async fn account(&self) -> Result<Account, Error> {
-        self.client.account(&self.owner).await
+        self.with_lost_book(self.client.account(&self.owner).await?)
     }
 
     /// Verifies and reads the statement of one of [`Self::runs`], or of [`Fetched::waiting`]. It needs no network.

@@ -28,6 +28,15 @@ pub enum News {
         /// Which.
         run: RunId,
     },
+    /// The operators have restored the cooperative from a backup, which has ended every book.
+    Restoration {
+        /// The last run that the servers still have.
+        kept_through: RunId,
+        /// The last of which this folder lacks no statement. Any later one before the first run is lost.
+        known_through: RunId,
+        /// The run with which they go on.
+        first_run: RunId,
+    },
 }
 
 impl News {

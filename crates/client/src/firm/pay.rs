@@ -123,7 +123,8 @@ impl Firm {
         account: Option<&Account>,
     ) -> Result<Facts, Error> {
         let published = self.gapless_through()?.unwrap_or_default();
-        let reach = sheet.needs_runs_after(published).min(paying.booked.unwrap_or_default());
+        let reach =
+            sheet.needs_runs_after(self.before_recent_runs(published)).min(paying.booked.unwrap_or_default());
         let (mut facts, last_day, _) = self.facts_after(reach)?;
         facts.at_stake = match account.filter(|it| it.published.unwrap_or_default() <= facts.published) {
             Some(account) => self.at_stake(account, &facts, last_day)?,

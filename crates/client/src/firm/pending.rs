@@ -9,7 +9,7 @@ use super::{
     view::{ClosedRuns, Line, Refund, known_booked},
 };
 use crate::Error;
-use crate::rules::{Key, REMAINDER_RUNS, Reason, offer};
+use crate::rules::{Key, Reason, offer};
 
 /// See [`Firm::pending`].
 pub struct Pending {
@@ -45,7 +45,7 @@ impl Firm {
         let holds = offer.invoices.values().filter_map(|it| it.held_back);
         let before_those =
             holds.filter(|it| it.reason == Reason::MayBeBooked).map(|it| RunId(it.run.0.saturating_sub(1)));
-        let booked = before_those.fold(known_booked(&sheet, facts.published), RunId::min);
+        let booked = before_those.fold(known_booked(&sheet, &facts), RunId::min);
         for (run, setoffs) in self.setoffs_after(booked)? {
             let of_bills = setoffs.lines.iter().filter(|(key, _)| key.side == Side::Payable);
             if !setoffs.lines.is_empty() {
@@ -85,8 +85,8 @@ impl Firm {
     pub(super) fn closed_runs(&self, account: Option<&Account>) -> Result<ClosedRuns, Error> {
         let runs = Vec::from_iter(account.into_iter().flat_map(closed));
         let Some(account) = account.filter(|_| !runs.is_empty()) else { return Ok(ClosedRuns::default()) };
-        let recent = account.published.unwrap_or_default().0.saturating_sub(REMAINDER_RUNS);
-        let (facts, last_day, _) = self.facts_after(RunId(recent))?;
+        let recent = self.before_recent_runs(account.published.unwrap_or_default());
+        let (facts, last_day, _) = self.facts_after(recent)?;
         let at_stake = self.at_stake(account, &facts, last_day)?;
         let keys =
             at_stake.map(|all| all.into_iter().filter(|&(_, cents)| cents > 0).map(|(key, _)| key).collect());

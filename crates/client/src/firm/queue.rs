@@ -155,6 +155,7 @@ impl Firm {
     pub fn has_unsaved_changes(&self) -> Result<bool, Error> {
         if self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name))
             || self.books_lost_at()?.is_some()
+            || self.is_to_be_sent_again(None)?
         {
             return Ok(true);
         }

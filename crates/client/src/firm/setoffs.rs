@@ -227,8 +227,10 @@ impl Firm {
     /// What is known here of the runs after `after`, with none in progress. The latest date of those runs comes too,
     /// and the ids of the firms in them.
     pub(super) fn facts_after(&self, after: RunId) -> Result<(Facts, Day, BTreeMap<FirmTag, String>), Error> {
+        let published = self.gapless_through()?.unwrap_or_default();
         let mut facts = Facts {
-            published: self.gapless_through()?.unwrap_or_default(),
+            published,
+            skipped_runs: self.skipped_runs(published),
             missing: self.missing()?,
             ..Facts::at(self.now())
         };

@@ -9,8 +9,7 @@ use serde::Serialize;
 use super::{Basis, Firm, HeldBack, applied::Applied, queue::Entry};
 use crate::layout::{counted_slots, lay_out};
 use crate::rules::{
-    Change, Confirmation, Facts, Files, Key, Offer, REMAINDER_RUNS, Reason, Rejection, Row, Sheet, Which,
-    apply, offer,
+    Change, Confirmation, Facts, Files, Key, Offer, Reason, Rejection, Row, Sheet, Which, apply, offer,
 };
 use crate::{Choices, Error};
 
@@ -112,8 +111,7 @@ impl View {
         closed: &ClosedRuns,
     ) -> Self {
         let offer = offer(sheet, facts);
-        let missing =
-            facts.missing.map(|it| it.run).filter(|&run| run > known_booked(sheet, facts.published));
+        let missing = facts.missing.map(|it| it.run).filter(|&run| run > known_booked(sheet, facts));
         let line = |(key, invoice, row): (Key, &Invoice, &Row)| {
             let offered = offer.invoices.get(&key)?;
             // An e-invoice shows no setoff.
@@ -214,9 +212,8 @@ impl View {
 }
 
 /// A firm without a ledger has no way to say what it has booked.
-pub(super) fn known_booked(sheet: &Sheet, published: RunId) -> RunId {
-    let recent = if sheet.has_a_ledger() { 0 } else { published.0.saturating_sub(REMAINDER_RUNS) };
-    sheet.booked.max(RunId(recent))
+pub(super) fn known_booked(sheet: &Sheet, facts: &Facts) -> RunId {
+    if sheet.has_a_ledger() { sheet.booked } else { sheet.booked.max(facts.before_recent_runs()) }
 }
 
 /// See [`Firm::preview`].
@@ -296,7 +293,8 @@ impl Firm {
     pub fn view_of(&self, book: BookId, account: Option<&Account>) -> Result<View, Error> {
         let sheet = &self.open_book(book)?.sheet;
         let published = self.gapless_through()?.unwrap_or_default();
-        let (facts, _, partners) = self.facts_after(sheet.needs_runs_after(published))?;
+        let (facts, _, partners) =
+            self.facts_after(sheet.needs_runs_after(self.before_recent_runs(published)))?;
         Ok(View::of(sheet, &facts, &partners, &self.closed_runs(account)?))
     }
 
@@ -394,15 +392,15 @@ impl Firm {
 
     /// What the last setoff left of each number that has had one lately.
     pub fn remainders(&self) -> Result<BTreeMap<Key, u64>, Error> {
-        let recent = self.gapless_through()?.unwrap_or_default().0.saturating_sub(REMAINDER_RUNS);
-        let lines = self.setoffs_after(RunId(recent))?.into_iter().flat_map(|(_, setoffs)| setoffs.lines);
+        let recent = self.before_recent_runs(self.gapless_through()?.unwrap_or_default());
+        let lines = self.setoffs_after(recent)?.into_iter().flat_map(|(_, setoffs)| setoffs.lines);
         Ok(lines.map(|(key, setoff)| (key, setoff.left_cents)).collect())
     }
 
     /// The runs that are recent or not known to be booked, and that set something off or may have.
     pub fn runs_with_setoffs(&self) -> Result<BTreeSet<RunId>, Error> {
         let Applied { sheet, facts, .. } = self.applied()?;
-        let after = sheet.booked.min(sheet.needs_runs_after(facts.published));
+        let after = sheet.booked.min(sheet.needs_runs_after(facts.before_recent_runs()));
         let with_lines =
             self.setoffs_after(after)?.into_iter().filter(|(_, setoffs)| !setoffs.lines.is_empty());
         Ok(with_lines
@@ -431,7 +429,7 @@ impl Firm {
         let mut runs = Vec::from_iter(self.directory.unreadable()?.runs.into_keys());
         if !runs.is_empty() {
             let Applied { sheet, facts, .. } = self.applied()?;
-            runs.retain(|&run| run > sheet.booked.max(sheet.needs_runs_after(facts.published)));
+            runs.retain(|&run| run > sheet.booked.max(sheet.needs_runs_after(facts.before_recent_runs())));
         }
         Ok(runs)
     }

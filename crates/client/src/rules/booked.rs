@@ -11,7 +11,7 @@ use std::{
 
 use gridlock_protocol::RunId;
 
-use super::{Doubt, EvidenceKind, ExportFile, Extent, Facts, Files, Key, REMAINDER_RUNS, Setoff, Sheet};
+use super::{Doubt, EvidenceKind, ExportFile, Extent, Facts, Files, Key, Setoff, Sheet};
 
 /// With three, one instalment and one payment between two firms pass for a booking.
 const LEAST_COINCIDENCES: usize = 4;
@@ -153,7 +153,7 @@ pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, before: RunId, 
             Ordering::Equal => true,
             Ordering::Less => files.has_a_booking_row || Some(last.run) <= last_shown,
             // Its number may be in use again.
-            Ordering::Greater => last.run.0.saturating_add(REMAINDER_RUNS) <= facts.published.0,
+            Ordering::Greater => last.run <= facts.before_recent_runs(),
         };
         if files.is_as_stated || booked.last().is_none_or(is_plain) {
             let before_the_next =
@@ -173,7 +173,7 @@ fn last_shown(runs: &BTreeMap<RunId, Signs>, booked: RunId) -> Option<RunId> {
 /// A run without setoffs needs no booking. So a later folder does not miss its statement.
 pub(super) fn pass_runs_without_setoffs(sheet: &mut Sheet, facts: &Facts) {
     // Without a ledger the facts may lack old setoffs.
-    if !sheet.has_a_ledger() && sheet.booked < sheet.needs_runs_after(facts.published) {
+    if !sheet.has_a_ledger() && sheet.booked < sheet.needs_runs_after(facts.before_recent_runs()) {
         return;
     }
     let with_setoffs = BTreeSet::from_iter(facts.setoffs.values().flatten().map(|setoff| setoff.run));

@@ -32,6 +32,8 @@ pub struct Facts {
     pub now: Moment,
     /// The latest published run.
     pub published: RunId,
+    /// How many numbers a [restoration](gridlock_protocol::Gap) has skipped among the recent runs.
+    pub skipped_runs: u64,
     /// Each number's setoffs, oldest first. Those up to [`Sheet::needs_runs_after`](super::Sheet::needs_runs_after) may be left out.
     pub setoffs: BTreeMap<Key, Vec<Setoff>>,
     /// The last run whose statement is erased or unreadable.
@@ -70,6 +72,7 @@ impl Facts {
         Self {
             now,
             published: RunId(0),
+            skipped_runs: 0,
             setoffs: BTreeMap::new(),
             missing: None,
             at_stake: Some(HashMap::new()),
@@ -86,9 +89,14 @@ impl Facts {
         self.setoffs_after(run, key).iter().fold(0, |sum, setoff| setoff.cents.saturating_add(sum))
     }
 
+    /// The last run before the latest [`REMAINDER_RUNS`].
+    pub fn before_recent_runs(&self) -> RunId {
+        RunId(self.published.0.saturating_sub(REMAINDER_RUNS + self.skipped_runs))
+    }
+
     /// The last setoff of a number, if that is recent or its amount does not show it.
     pub(super) fn last_setoff(&self, basis: Option<RunId>, key: &Key) -> Option<&Setoff> {
-        let recent = RunId(self.published.0.saturating_sub(REMAINDER_RUNS));
+        let recent = self.before_recent_runs();
         self.setoffs_after(basis.map_or(recent, |basis| basis.min(recent)), key).last()
     }
 

@@ -10,8 +10,7 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Doubt, Extent, Facts, Missing, Moment, Paid, PaymentRun, Quoted, REMAINDER_RUNS, Seen, Settled,
-    Stop, Trace,
+    Barred, Doubt, Extent, Facts, Missing, Moment, Paid, PaymentRun, Quoted, Seen, Settled, Stop, Trace,
 };
 use crate::Choices;
 
@@ -407,13 +406,12 @@ impl Sheet {
     }
 
     /// The rules look at no setoff up to this run, unless an e-invoice is about to be read.
-    pub fn needs_runs_after(&self, published: RunId) -> RunId {
+    pub fn needs_runs_after(&self, before_recent_runs: RunId) -> RunId {
         let of_rows = self.rows.values().flat_map(|row| {
             [row.exported.map(|it| it.basis.min(row.agreed_through)), row.einvoice.map(|it| it.basis)]
         });
         let of_exports = self.exports.iter().map(|file| file.basis);
-        let recent = RunId(published.0.saturating_sub(REMAINDER_RUNS));
-        of_rows.flatten().chain(of_exports).fold(recent, RunId::min)
+        of_rows.flatten().chain(of_exports).fold(before_recent_runs, RunId::min)
     }
 
     /// The last run that the firm or its ledger has said to be booked.

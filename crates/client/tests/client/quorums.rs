@@ -81,6 +81,7 @@ impl Stage {
                 first_unpublished: open_run,
                 first_undecided: open_run,
                 block,
+                restores: Default::default(),
             };
             charter.follow(&self.endorsed(enactment, QUORUM)).unwrap()
         })

@@ -57,7 +57,7 @@ impl Entry {
         payload: Bytes,
     ) -> Self {
         let signature = key.sign(
-            charter.id(),
+            charter.log_id(),
             &Authored(charter.epoch(), author, incarnation, index, Digest::of_bytes(&payload)),
         );
         Self { author, incarnation, index, payload, signature }
@@ -73,7 +73,7 @@ impl Entry {
             Digest::of_bytes(&self.payload),
         );
         self.payload.len() <= MAX_PAYLOAD_BYTES
-            && charter.operator(self.author).key.verify(charter.id(), &authored, &self.signature).is_ok()
+            && charter.operator(self.author).key.verify(charter.log_id(), &authored, &self.signature).is_ok()
     }
 
     /// Whether it begins an incarnation.

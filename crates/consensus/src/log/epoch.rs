@@ -3,11 +3,13 @@
 //! The old epoch's log ends with the block that enacts the replacement. The new one starts from an empty block
 //! whose parent is that one, so the chain of hashes is unbroken. The library counts each epoch's views from 0, and we
 //! put the epoch in the high bits, so that views only grow. `docs/amendments.md` has the whole protocol.
+//!
+//! A restoration begins an epoch too. The block before it never existed, so its log can be joined only by a snapshot.
 
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridlock_protocol::{Charter, Digest, QUORUM, SERVERS, ServerId};
+use gridlock_protocol::{Charter, Digest, Enactment, QUORUM, RestorePoint, RunId, SERVERS, ServerId};
 
 use super::blocks::Block;
 use super::env::Env;
@@ -41,8 +43,14 @@ pub(super) fn founding(charter: &Charter) -> BlockId {
 
 /// The block from which the charter's epoch starts, unless that is the first. It is final without a vote.
 pub(super) fn first_block(charter: &Charter) -> Option<Block> {
-    let (last_view, digest) = charter.replacements().last()?.block;
+    let (last_view, digest) = charter.epoch_changes().last()?.block;
     Some(Block::new(view(charter.epoch().into(), 0), BlockId { view: last_view, digest }, Vec::new()))
+}
+
+/// The enactment by which `charter` begins again from `point`, with `first_run` open.
+pub fn restoration(charter: &Charter, point: RestorePoint, first_run: RunId) -> Enactment {
+    // A server that has survived must take the block before it for one that it has yet to apply.
+    charter.restoration(point, first_run, view(u64::from(charter.epoch()) + 1, 0) - 1)
 }
 
 /// What the library's first block follows.

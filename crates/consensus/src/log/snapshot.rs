@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use gridlock_platform::disk::{Batch, StoreError};
+use gridlock_platform::disk::{Batch, Store, StoreError};
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{DecodeError, Digest, ServerId, WITNESSES, decode, encode};
+use gridlock_protocol::{Charter, DecodeError, Digest, ServerId, WITNESSES, decode, encode};
 
 use super::blocks::BlockStore;
 use super::env::Env;
@@ -42,6 +42,29 @@ fn chunk_prefix(view: u64) -> Vec<u8> {
 
 fn chunk_key(view: u64, digest: Digest) -> Vec<u8> {
     [&chunk_prefix(view)[..], &digest.0].concat()
+}
+
+/// Puts into an empty `store` the snapshot from which the log of a restored `charter` starts.
+pub async fn store_first_state(
+    store: &dyn Store,
+    charter: &Charter,
+    state: &[u8],
+    bytes_to_snapshot: u64,
+) -> Result<(), StoreError> {
+    let position =
+        Position { tip: epoch::genesis(charter), height: 0, cursors: Default::default(), bytes_to_snapshot };
+    let manifest = Manifest { position, chunks: state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect() };
+    for batch in chunks_of(&manifest, state) {
+        store.write(batch).await?;
+    }
+    store.write(Batch::put(MANIFESTS_KEY, encode(&vec![manifest]).into())).await
+}
+
+/// One write for each, so that votes need not queue behind the whole.
+fn chunks_of(manifest: &Manifest, state: &[u8]) -> impl Iterator<Item = Batch> {
+    let put =
+        |(chunk, &digest)| Batch::put(chunk_key(manifest.view(), digest), Bytes::copy_from_slice(chunk));
+    state.chunks(CHUNK_BYTES).zip(&manifest.chunks).map(put)
 }
 
 /// This server's snapshots of the [`Machine`].
@@ -134,9 +157,7 @@ impl Snapshots {
         if kept.last().is_some_and(|newest| newest.view() >= manifest.view()) {
             return;
         }
-        // One chunk at a time, so that votes need not queue behind the whole.
-        for (chunk, &digest) in state.chunks(CHUNK_BYTES).zip(&manifest.chunks) {
-            let batch = Batch::put(chunk_key(manifest.view(), digest), Bytes::copy_from_slice(chunk));
+        for batch in chunks_of(&manifest, state) {
             self.env.sync(batch).await;
         }
         tracing::debug!(height = manifest.position.height, bytes = state.len(), "stored a snapshot");

@@ -224,6 +224,12 @@ impl RunState {
         }
     }
 
+    /// What a restoration leaves: the published runs, and a refresh at `last` that has no files.
+    pub fn restored(self, last: RunId) -> Self {
+        let (published, refresh) = (self.published, Some((last, BlobRef::of(&[]))));
+        Self { published, refresh, former: Former::Over, ..Self::default() }
+    }
+
     /// Ends a published run's retention. Servers then erase its files.
     pub fn forget(&mut self, run: RunId) {
         Arc::make_mut(&mut self.published).remove(&run);
@@ -239,9 +245,9 @@ impl RunState {
         self.refresh.map(|(run, _)| run)
     }
 
-    /// The manifest of that refresh.
+    /// The manifest of that refresh, unless it stands for a [restoration](Self::restored).
     pub fn last_refresh(&self) -> Option<BlobRef> {
-        self.refresh.map(|(_, manifest)| manifest)
+        self.refresh.map(|(_, manifest)| manifest).filter(|&manifest| manifest != BlobRef::of(&[]))
     }
 
     /// The published runs that are still kept.

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use gridlock_protocol::{Amendment, Charter, Digest, Enactment, Endorsed, QUORUM, Refusal, RunId, ServerId};
+use gridlock_protocol::{
+    Amendment, Charter, Digest, Enactment, Endorsed, QUORUM, Refusal, RunId, ServerId, Since,
+};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -27,13 +29,18 @@ pub(super) struct Amendments {
 
 impl Amendments {
     pub(super) fn note_close(&mut self, charter: &Charter, cutoff: Timestamp) {
-        self.replaced_at.resize(charter.epoch() as usize, cutoff);
+        self.replaced_at.resize(charter.replacements() as usize, cutoff);
         self.closed_at = cutoff;
+    }
+
+    /// Replacements since the restore point count from the next close.
+    pub(super) fn restored(self, enacted: Vec<Enactment>) -> Self {
+        Self { enacted, adopted: None, unaware: BTreeSet::new(), ..self }
     }
 
     fn may_replace(&self, charter: &Charter) -> bool {
         let is_long_ago = |&then| self.closed_at.duration_since(then) >= Amendment::REPLACEMENT_WINDOW;
-        let oldest_of_the_window = (charter.epoch() as usize).checked_sub(MAX_REPLACED_A_WINDOW);
+        let oldest_of_the_window = (charter.replacements() as usize).checked_sub(MAX_REPLACED_A_WINDOW);
         oldest_of_the_window.is_none_or(|place| self.replaced_at.get(place).is_some_and(is_long_ago))
     }
 }
@@ -53,7 +60,7 @@ impl State {
 
     /// The replacements so far, and one more if the log would take it now. It never falls.
     pub fn replacements_allowed(&self, charter: &Charter) -> u32 {
-        charter.epoch() + u32::from(self.amendments.may_replace(charter))
+        charter.replacements() + u32::from(self.amendments.may_replace(charter))
     }
 
     /// Whether the log would take this amendment now, or has taken it and is about to enact it.
@@ -114,6 +121,7 @@ impl State {
             first_unpublished,
             first_undecided,
             block,
+            restores: Since(None),
         });
         let (amended, horizon) = (charter.as_enacted(&self.amendments.enacted), self.horizon());
         self.firms.values_mut().for_each(|firm| firm.end_large_books(amended.limits(), horizon));

@@ -11,6 +11,7 @@ mod dating;
 mod firm;
 mod night;
 mod refresh;
+mod restoration;
 mod room;
 mod roster;
 #[cfg(test)]
@@ -173,6 +174,7 @@ impl State {
                 }
                 Changed::Runs
             }
+            Command::Clock(now_ms) if self.is_too_early(charter, now_ms) => Changed::Runs,
             Command::Clock(now_ms) => {
                 let granted = self.calendar.last_rescheduling();
                 if let Some(cutoff) = self.calendar.count_reading(&charter.terms().schedule, author, now_ms) {
@@ -276,9 +278,9 @@ impl State {
         self.outline_of_open.firms
     }
 
-    /// The latest published run.
+    /// The latest published run, or the end of a [gap](gridlock_protocol::Gap) after that.
     pub fn published(&self) -> Option<RunId> {
-        self.runs.published().keys().next_back().copied()
+        self.runs.published().keys().next_back().copied().max(self.runs.refreshed())
     }
 
     /// What a firm is told of its standing, but for the header of its newest book, which is not in the state.

@@ -104,6 +104,7 @@ impl State {
     pub(super) fn books_to_refresh(&self, charter: &Charter, run: RunId) -> Option<Vec<KeptBook>> {
         let version = charter.terms_of(run).version;
         let begun = self.firms.values().flat_map(|firm| &firm.books).filter(|book| book.first_run <= run);
+        let begun = begun.filter(|book| !charter.is_restored_since(book.first_run));
         let describe = |book: &Admitted| KeptBook {
             key: book.summary.key(),
             slot_bytes: if book.last_run >= run { book.summary.shape.book_bytes() } else { 0 },

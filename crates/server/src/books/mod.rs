@@ -31,7 +31,7 @@ use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, RunId, Se
 use tokio::sync::oneshot;
 
 pub use self::contents::Keep;
-pub use self::records::Record;
+pub use self::records::{Record, is_contents_of};
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
 use gridlock_consensus::halt::Halted;

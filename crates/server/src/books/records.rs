@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use gridlock_custody::book_seeds;
+use gridlock_platform::disk::PIECE_BYTES;
 use gridlock_protocol::{BookBody, Deposit, ServerId, SignedHeader, encode};
 use gridlock_rules::state::BookKey;
 use gridlock_sharing::HeldSeeds;
@@ -61,7 +62,14 @@ pub(super) fn read_contents(
     Some((signed, body.into()))
 }
 
-/// The same with its seeds. Those that are not there and intact, are given as erased.
+/// Whether these bytes are that book's record of contents.
+pub fn is_contents_of(key: BookKey, record: &Bytes) -> bool {
+    let piece_at =
+        |offset: usize| Some(record.slice(record.len().min(offset)..record.len().min(offset + PIECE_BYTES)));
+    piece_at(0).and_then(|first| contents::read(key, Keep::Head, first, piece_at)).is_some()
+}
+
+/// A book's contents with its seeds. Those that are not there and intact, are given as erased.
 pub(super) fn read_book(store: &dyn Store, me: ServerId, key: BookKey, keep: Keep) -> Option<Deposit> {
     let Some((signed, body)) = read_contents(store, key, keep) else {
         if !matches!(store.size(&Record::Contents.of(key)), Ok(None)) {

@@ -6,6 +6,7 @@
 //! charter.toml    the cooperative's charter
 //! server.toml     this operator's own settings, if any
 //! pid             the process id, locked while the server runs
+//! backup.sock     where the running server hands books to `server backup`
 //! data/           all that it stores, and can fetch again from its peers
 //! ```
 
@@ -17,11 +18,14 @@ use gridlock_custody::RunSeedStore;
 use gridlock_protocol::{Charter, CharterError, CharterId, Digest, Operator, SecretKey};
 
 use super::{ServerError, Settings, format};
-use crate::store::FjallStore;
+use crate::store::{BySize, FjallStore, StoreError};
 use gridlock_consensus::log;
+use gridlock_rules::state::SMALL_BOOK_BYTES;
 
 /// The store of large books, inside that of the others.
-pub(super) const LARGE_BOOKS: &str = "large";
+const LARGE_BOOKS: &str = "large";
+/// The least that the log grows between two snapshots.
+pub(super) const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 
 /// The parts of `data/`.
 #[derive(Clone, Copy)]
@@ -40,6 +44,8 @@ pub(super) enum Data {
     CharterId,
     /// The charter with the amendments that this server knows, if there are any.
     Charter,
+    /// The newest restore point.
+    Point,
 }
 
 impl Data {
@@ -52,6 +58,7 @@ impl Data {
             Self::Nights => "nights",
             Self::CharterId => "charter-id",
             Self::Charter => "charter.toml",
+            Self::Point => "point",
         }
     }
 }
@@ -91,6 +98,10 @@ impl ServerDir {
         self.0.join("pid")
     }
 
+    pub(super) fn socket_path(&self) -> PathBuf {
+        self.0.join("backup.sock")
+    }
+
     /// The directory of all that the server stores.
     pub fn data_path(&self) -> PathBuf {
         self.0.join("data")
@@ -120,9 +131,14 @@ impl ServerDir {
     pub fn recover(&self) -> Result<(), ServerError> {
         self.key()?;
         let _lock = self.lock()?;
+        self.set_all_aside()
+    }
+
+    /// The caller holds the lock.
+    pub(super) fn set_all_aside(&self) -> Result<(), ServerError> {
         self.make_data_dir()?;
         self.check_format_of_the_folder()?;
-        [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId]
+        [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId, Data::Point]
             .into_iter()
             .try_for_each(|part| self.set_aside(part))?;
         format::note(&self.data_path()).map_err(at(&self.data_path()))
@@ -223,7 +239,7 @@ impl ServerDir {
         Ok(file)
     }
 
-    fn lock(&self) -> Result<File, ServerError> {
+    pub(super) fn lock(&self) -> Result<File, ServerError> {
         let path = self.pid_path();
         let file = File::options().write(true).create(true).truncate(false).open(&path).map_err(at(&path))?;
         // A process that has just been killed may take a moment to let go.
@@ -283,6 +299,15 @@ impl ServerDir {
 
     pub(super) fn data(&self, part: Data) -> PathBuf {
         self.data_path().join(part.name())
+    }
+
+    pub(super) fn open_books(&self) -> Result<BySize<FjallStore>, StoreError> {
+        let dir = self.data(Data::Books);
+        Ok(BySize {
+            small: FjallStore::open_for_books(&dir)?,
+            large: FjallStore::open_for_large_books(&dir.join(LARGE_BOOKS))?,
+            small_bytes: SMALL_BOOK_BYTES as usize,
+        })
     }
 
     fn make_data_dir(&self) -> Result<(), ServerError> {

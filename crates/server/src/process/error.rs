@@ -46,6 +46,12 @@ pub enum ServerError {
         .0.display()
     )]
     NotInCharter(PathBuf),
+    /// The data is that of a restoration which is not known to have five signatures.
+    #[error(
+        "this server has signed a restore. Once five have, run `gridlock server restore` with the finished proposal. If \
+         the operators have given it up, use `gridlock server recover`"
+    )]
+    AwaitsRestoration,
     /// The charter was edited, or swapped for another.
     #[error(
         "{} has the id {found}, but this server's data belongs to the charter {expected}; put that one back. \

@@ -1,5 +1,6 @@
 //! A server as an operator runs it: a [`Node`] on real sockets and disks, with a runner beside it.
 
+mod backup;
 mod bad_sector;
 mod dir;
 mod error;
@@ -17,19 +18,21 @@ mod worker;
 
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use gridlock_net::ListenerLimits;
-use gridlock_protocol::{Charter, Operator, QUORUM, Refusal, Request, Response, SecretKey, ServerId};
+use gridlock_protocol::{
+    Charter, Enactment, Operator, QUORUM, Refusal, Request, Response, SecretKey, ServerId,
+};
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
+pub use self::backup::{BackupError, Restore};
 pub use self::dir::ServerDir;
-use self::dir::{Data, LARGE_BOOKS};
+use self::dir::{Data, SNAPSHOT_EVERY_BYTES};
 pub use self::error::ServerError;
 pub use self::links::TELL;
 use self::metrics::Metrics;
@@ -41,13 +44,11 @@ pub use self::worker::work;
 use crate::api::Api;
 use crate::books::Books;
 use crate::node::{Node, OpenError, Parts};
-use crate::store::{BySize, FjallStore, StoreError};
+use crate::store::{FjallStore, StoreError};
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::run_on_threads;
 use gridlock_platform::Platform;
-use gridlock_rules::state::SMALL_BOOK_BYTES;
 
-const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;
 /// For the log, the peers and repairs. Firms have other threads, so that a rush cannot hold up votes.
 const MAX_LOG_THREADS: usize = 8;
 const MAX_API_THREADS: usize = 8;
@@ -105,6 +106,8 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let monitor = listen_for_the_monitor(&settings, &charter)?;
 
             let (node, log_store) = open_node(dir, &settings, &charter, me, &key, &platform, middleware)?;
+            check_restorations(&node)?;
+            backup::serve_books(dir, &node.books);
             let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
             let runs = Arc::new(runs::Blocking::new(
                 runner,
@@ -137,6 +140,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             tokio::spawn(node.core.halt.clone().on_panic_of("nights", noting));
             tasks.push(("results", runs.clone().watch_results().boxed()));
             tasks.push(("log's scrub", scrub_log(node.clone(), log_store.clone(), dir.clone()).boxed()));
+            tasks.push(("restore points", backup::keep_points(node.clone(), dir.clone()).boxed()));
             tasks.push(("circuits", node.circuits.clone().keep_up().boxed()));
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
             let catching_up = runs.clone();
@@ -175,6 +179,14 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
     dir.set_aside(part)?;
     Err(ServerError::MustRestart)
+}
+
+/// A server that has signed a restoration has an empty record of votes, which it must not use in the old log.
+fn check_restorations(Node { core, .. }: &Node) -> Result<(), ServerError> {
+    let enacted = core.enacted();
+    let is_certified = |it: &Enactment| core.charter.enactments().iter().any(|known| known.message == *it);
+    let mut restorations = enacted.enactments().iter().map(|it| &it.message).filter(|it| it.gap().is_some());
+    restorations.all(is_certified).then_some(()).ok_or(ServerError::AwaitsRestoration)
 }
 
 /// Has a log that has gone bad rebuilt while the others are sound. Three that were found at one restart would stop it.
@@ -217,7 +229,7 @@ async fn follow_amendments(
         charter = node.amendments.after(&charter).await;
         dir.store_charter(&charter)?;
     }
-    tracing::info!("starting again, since keys or addresses were amended");
+    tracing::info!("starting again, since keys or addresses were amended, or the cooperative restored");
     tokio::time::sleep(RESTART_GRACE).await;
     Err(ServerError::MustRestart)
 }
@@ -243,7 +255,7 @@ fn open_node(
             platform: platform.clone(),
             transport,
             log_store: log_store.clone(),
-            book_store: Arc::new(open_book_store(&dir.data(Data::Books)).map_err(OpenError::Books)?),
+            book_store: Arc::new(dir.open_books().map_err(OpenError::Books)?),
             journal: "journal".into(),
             snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
         })?;
@@ -264,14 +276,6 @@ fn open_node(
         tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
         dir.set_aside(part)?;
     }
-}
-
-fn open_book_store(dir: &Path) -> Result<BySize<FjallStore>, StoreError> {
-    Ok(BySize {
-        small: FjallStore::open_for_books(dir)?,
-        large: FjallStore::open_for_large_books(&dir.join(LARGE_BOOKS))?,
-        small_bytes: SMALL_BOOK_BYTES as usize,
-    })
 }
 
 fn start_runner(

@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use gridlock_cluster::{Cluster, Founding, Hosts, Lifetime};
-use gridlock_protocol::{CutoffRule, Limits, Operator, Schedule, ScheduleMode, ServerId};
+use gridlock_protocol::{CutoffRule, Limits, Operator, QUORUM, SERVERS, Schedule, ScheduleMode, ServerId};
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use serde_json::Value;
+use serde_json::{Value, from_value, json};
 
 use super::Plan;
 use super::clock::Clock;
@@ -35,6 +35,8 @@ pub(super) struct Cooperative {
     /// Only these are ever started, so a server that ends by itself stays down, and is missed.
     stopped: Mutex<BTreeSet<ServerId>>,
     history: Mutex<File>,
+    /// The first night since the founding and since each restore, with the number of its run.
+    first_runs: Mutex<Vec<(u32, u64)>>,
 }
 
 impl Cooperative {
@@ -64,8 +66,59 @@ impl Cooperative {
             time_limit: Duration::from_secs(plan.patience_s),
             stopped: Mutex::new(ServerId::ALL.into()),
             history: Mutex::new(File::create(dir.join("history.jsonl"))?),
+            first_runs: Mutex::new(vec![(0, 0)]),
             dir,
         })
+    }
+
+    /// The servers' number for the run of a night.
+    pub fn number_of(&self, night: u32) -> u64 {
+        let (first_night, first) =
+            *self.first_runs.lock().iter().rfind(|it| it.0 <= night).unwrap_or(&(0, 0));
+        first + u64::from(night - first_night)
+    }
+
+    /// The other way round. A number in a gap counts as the night before it ends.
+    pub fn night_of(&self, number: &Value) -> anyhow::Result<u32> {
+        let (number, first_runs) = (number.as_u64().context("no run")?, self.first_runs.lock());
+        let (earlier, later) = first_runs.split_at(first_runs.partition_point(|it| it.1 <= number));
+        let (first_night, first) = earlier[earlier.len() - 1];
+        let night = u64::from(first_night) + number - first;
+        Ok(later.first().map_or(night, |next| night.min(u64::from(next.0) - 1)).try_into()?)
+    }
+
+    pub fn back_up(&self, server: ServerId) -> anyhow::Result<()> {
+        self.call(&format!("server backup --dir servers/server-{server} --to backup-{server}")).map(drop)
+    }
+
+    /// On the morning before `night`, all but the last two of the `victims` lose their disks, and operators do as the guide says.
+    /// `charter` is the newest copy that they find.
+    pub fn restore(&self, victims: [ServerId; SERVERS], night: u32, charter: &Path) -> anyhow::Result<()> {
+        let (lost, last_published) = (&victims[..QUORUM], self.number_of(night - 1));
+        lost.iter().for_each(|&server| self.kill(server));
+        let backups = ServerId::ALL.map(|server| format!("backup-{server}"));
+        let backups = backups.iter().filter(|backup| self.dir.join(backup).exists());
+        let from: String = backups.map(|backup| format!(" --from {backup}")).collect();
+        let restore = |server, words: &str| {
+            self.call(&format!(
+                "server restore --dir servers/server-{server} --proposal restore-{night}.json{words}"
+            ))
+        };
+        let mut outcome = Value::Null;
+        for &server in lost {
+            fs::remove_dir_all(self.cluster.server_dir(server).join("data"))?;
+            fs::copy(charter, self.cluster.server_dir(server).join("charter.toml"))?;
+            outcome = restore(server, &format!("{from} --within 60 --sign"))?;
+        }
+        let (in_the_backup, first_run) = from_value(json!([outcome["run"], outcome["first_run"]]))?;
+        self.first_runs.lock().push((night, first_run));
+        self.record(What::Restored { last_published, in_the_backup, first_run });
+        for &server in lost {
+            restore(server, "")?;
+            self.start(server)?;
+        }
+        self.until(SERVERS, "are restored", |it| it["open_run"] == first_run && it["health"] == "Serving")
+            .map(drop)
     }
 
     pub fn record_at(&self, at: Timestamp, what: What) {

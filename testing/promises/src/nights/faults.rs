@@ -48,6 +48,9 @@ pub enum Fault {
     Moved,
     /// Five operators ask for a refresh of the seeds, and two servers are killed during its run.
     Refreshed,
+    /// In the morning five lose their disks while firms ask and send, and the operators restore the cooperative. One server
+    /// is backed up on each earlier morning, so the last run is lost.
+    Restored,
 }
 
 impl Fault {
@@ -69,7 +72,7 @@ impl Fault {
 pub(super) struct Episode<'a> {
     cooperative: &'a Cooperative,
     fault: Fault,
-    victims: [ServerId; SERVERS],
+    pub victims: [ServerId; SERVERS],
     clock_error_s: i64,
 }
 
@@ -155,7 +158,8 @@ impl<'a> Episode<'a> {
         let cooperative = self.cooperative;
         if matches!(self.fault, Fault::KillTwo | Fault::Refreshed | Fault::KillAll | Fault::Pause) {
             cooperative.until(1, "have begun the run", |status| {
-                status["run"]["run"] == run && status["run"]["progress"].as_f64() > Some(0.0)
+                status["run"]["run"] == cooperative.number_of(run)
+                    && status["run"]["progress"].as_f64() > Some(0.0)
             })?;
         }
         match self.fault {
@@ -176,8 +180,9 @@ impl<'a> Episode<'a> {
             Fault::Outage => {
                 sleep(BRIEFLY);
                 let statuses = cooperative.statuses()?;
-                let published = statuses.iter().filter_map(|(_, status)| status["published"].as_u64()).max();
-                cooperative.record(What::Outage { published: published.unwrap_or(0) as u32 });
+                let published =
+                    statuses.iter().filter_map(|(_, it)| cooperative.night_of(&it["published"]).ok()).max();
+                cooperative.record(What::Outage { published: published.unwrap_or(0) });
                 self.start_all()?;
             }
             _ => {}

@@ -1,8 +1,10 @@
 //! One firm's accounts, and a bookkeeper who does what `docs/bookkeeper.md` says.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs::{self, File};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use jiff::civil::Date;
@@ -59,6 +61,8 @@ pub(super) struct Firm {
     booked_through: u32,
     /// What had been booked when the file was last written.
     exported_through: Option<u32>,
+    /// What its last saved book said was booked, and whether its amounts were as stated.
+    last_said: Cell<(u32, bool)>,
 }
 
 impl Firm {
@@ -71,6 +75,7 @@ impl Firm {
             payments: BTreeMap::new(),
             booked_through: 0,
             exported_through: None,
+            last_said: Cell::default(),
         };
         let printed = cooperative.call(&firm.init_command())?;
         fs::copy(cooperative.dir.join(firm.folder()).join("firm.key"), cooperative.dir.join(firm.backup()))?;
@@ -194,12 +199,39 @@ impl Firm {
         insist(cooperative, &self.folder(), "verify").map(drop)
     }
 
+    /// What `status` says.
+    pub fn look(&self, cooperative: &Cooperative) -> anyhow::Result<Value> {
+        insist(cooperative, &self.folder(), "status")
+    }
+
+    /// Its copy of the charter.
+    pub fn charter(&self, cooperative: &Cooperative) -> PathBuf {
+        cooperative.dir.join(self.folder()).join("charter.toml")
+    }
+
+    /// Asks the servers until a restore `is_over`, and sends without any file as soon as its program wants to.
+    pub fn send_again(&self, cooperative: &Cooperative, is_over: impl Fn() -> bool) -> anyhow::Result<()> {
+        loop {
+            let is_last_look = is_over();
+            let (status, _) = cooperative.try_call(&format!("firm --dir {} status", self.folder()))?;
+            if status["has_unsaved_changes"] == true {
+                let (said, as_stated) = self.last_said.get();
+                if self.send_and_record(cooperative, "", said, as_stated)?.is_ok() {
+                    return Ok(());
+                }
+                anyhow::ensure!(!is_last_look, "firm {} cannot send again", self.index);
+            } else if is_last_look {
+                return Ok(());
+            }
+        }
+    }
+
     fn give_notice(&self, cooperative: &Cooperative, to: FirmIndex, run: u32) -> anyhow::Result<()> {
         let file = format!("firm-{}.notice", self.index);
         insist(
             cooperative,
             &self.folder(),
-            &format!("notice --counterparty {} --run {run} --out {file}", id(to)),
+            &format!("notice --counterparty {} --run {} --out {file}", id(to), cooperative.number_of(run)),
         )?;
         // A notice takes a current charter, and the firm's is one.
         let printed = insist(cooperative, &self.folder(), &format!("verify-notice {file}"))?;
@@ -240,15 +272,26 @@ impl Firm {
         said: u32,
         as_stated: bool,
     ) -> anyhow::Result<Result<Vec<Invoice>, String>> {
-        let at = cooperative.clock.now();
         let answer = if as_stated { " --as-stated" } else { "" };
-        let words =
-            format!("firm send --dir {} {} --booked-through {said}{answer}", self.folder(), self.file());
-        let (printed, complaint) = cooperative.try_call(&words)?;
+        let words = format!("{} --booked-through {}{answer}", self.file(), cooperative.number_of(said));
+        self.send_and_record(cooperative, &words, said, as_stated)
+    }
+
+    fn send_and_record(
+        &self,
+        cooperative: &Cooperative,
+        words: &str,
+        said: u32,
+        as_stated: bool,
+    ) -> anyhow::Result<Result<Vec<Invoice>, String>> {
+        let at = cooperative.clock.now();
+        let (printed, complaint) =
+            cooperative.try_call(&format!("firm send --dir {} {words}", self.folder()))?;
         if let Some(complaint) = complaint {
             return Ok(Err(complaint));
         }
-        let run = from_value(printed["saved"]["run"].clone())?;
+        self.last_said.set((said, as_stated));
+        let run = cooperative.night_of(&printed["saved"]["run"])?;
         let servers = from_value(printed["saved"]["servers"].clone())?;
         let held_back: Option<Vec<_>> =
             rows(&printed["held_back"]).map(|it| self.invoice(&it["invoice"])).collect();
@@ -267,10 +310,11 @@ impl Firm {
     }
 
     fn statement(&self, cooperative: &Cooperative, folder: &str, run: u32) -> anyhow::Result<Statement> {
-        let printed = insist(cooperative, folder, &format!("statement --run {run}"))?;
+        let printed =
+            insist(cooperative, folder, &format!("statement --run {}", cooperative.number_of(run)))?;
         Ok(Statement {
-            run: from_value(printed["run"].clone())?,
-            summed_from: from_value(printed["summed_from"].clone())?,
+            run: cooperative.night_of(&printed["run"])?,
+            summed_from: cooperative.night_of(&printed["summed_from"]).ok(),
             date: from_value(printed["date"].clone())?,
             lines: rows(&printed["invoices"]).map(|row| self.line(row)).collect::<Result<_, _>>()?,
         })
@@ -334,7 +378,8 @@ fn rows(list: &Value) -> impl Iterator<Item = &Value> {
 }
 
 fn listed_runs(cooperative: &Cooperative, folder: &str) -> anyhow::Result<Vec<u32>> {
-    Ok(from_value(insist(cooperative, folder, "status")?["statements"].take())?)
+    let runs: Vec<Value> = from_value(insist(cooperative, folder, "status")?["statements"].take())?;
+    runs.iter().map(|run| cooperative.night_of(run)).collect()
 }
 
 /// Runs a firm's command until it succeeds.

@@ -91,6 +91,9 @@ pub enum What {
     Calendar { server: u8, open_run: u32, next_cutoff: Option<Timestamp> },
     /// What the servers said after fewer than five had been up since before a cutoff.
     Outage { published: u32 },
+    /// The operators restored the cooperative from a backup, which ended every book. Only here runs have the numbers
+    /// that the servers give them: elsewhere they count the nights.
+    Restored { last_published: u64, in_the_backup: u64, first_run: u64 },
     /// A fault of servers or a mishap of a firm, for the reader.
     Note(String),
     /// Something that should have worked did not, however often it was tried.

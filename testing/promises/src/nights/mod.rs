@@ -118,13 +118,27 @@ impl World<'_> {
             faults = Fault::draw(&mut self.rng, nights);
         }
         faults.resize(nights as usize, Fault::None);
+        let has_backups = faults.contains(&Fault::Restored);
         for (run, fault) in (1..).zip(faults) {
             let cutoff = history::cutoff(self.first_cutoff, run);
             cooperative.clock.advance_to(cutoff - MORNING)?;
             let episode = Episode::new(cooperative, fault, &mut self.rng);
-            let habits = self.trade.habits(self.plan, run);
+            let mut habits = self.trade.habits(self.plan, run);
+            if has_backups {
+                // A folder may have the only copy of a statement.
+                habits.iter_mut().filter(|it| **it == Habit::Recovers).for_each(|it| *it = Habit::Careful);
+            }
             episode.in_the_morning();
-            self.morning(&habits, run - 1);
+            if fault == Fault::Restored {
+                self.restore(&episode, run)?;
+            }
+            thread::scope(|scope| {
+                let is_due = has_backups && run > 1 && fault != Fault::Restored;
+                let backup = is_due
+                    .then(|| scope.spawn(|| cooperative.back_up(ServerId::ALL[run as usize % SERVERS])));
+                self.morning(&habits, run - 1);
+                backup.map_or(Ok(()), |backup| backup.join().expect("a backup's thread panicked"))
+            })?;
             episode.in_the_afternoon()?;
             cooperative.clock.advance_to(cutoff - LAST_LOOK)?;
             self.look_at_calendar(cutoff)?;
@@ -151,11 +165,23 @@ impl World<'_> {
         at_once(cooperative, firms, |index, firm| firm.send(cooperative, habits[index], published));
     }
 
+    /// Every firm's program has fetched the last run, as `watch` does, and keeps trying until it has sent its book again.
+    fn restore(&mut self, episode: &Episode, night: u32) -> anyhow::Result<()> {
+        let Self { cooperative, firms, .. } = self;
+        at_once(cooperative, firms, |_, firm| firm.look(cooperative).map(drop));
+        let charter = firms[0].charter(cooperative);
+        thread::scope(|scope| {
+            let operators = scope.spawn(|| cooperative.restore(episode.victims, night, &charter));
+            at_once(cooperative, firms, |_, firm| firm.send_again(cooperative, || operators.is_finished()));
+            operators.join().expect("the operators' thread panicked")
+        })
+    }
+
     /// Records each server's calendar, and fails if there is no point in waiting for the cutoff.
     fn look_at_calendar(&self, cutoff: Timestamp) -> anyhow::Result<()> {
         let mut is_expected = false;
         for (server, mut status) in self.cooperative.until_serving(5)? {
-            let open_run = from_value(status["open_run"].take())?;
+            let open_run = self.cooperative.night_of(&status["open_run"])?;
             let next_cutoff: Option<Timestamp> = from_value(status["next_cutoff"]["at"].take())?;
             is_expected |= next_cutoff.is_some_and(|next| next <= cutoff);
             self.cooperative.record(What::Calendar { server: server.get(), open_run, next_cutoff });
@@ -188,7 +214,7 @@ impl World<'_> {
             episode.after_the_cutoff(run)
         })?;
         cooperative.until(5, &format!("have published run {run}"), |status| {
-            status["published"].as_u64() >= Some(run.into())
+            status["published"].as_u64() >= Some(cooperative.number_of(run))
         })?;
         Ok(())
     }

@@ -65,7 +65,7 @@ impl Counters {
 
     /// Returns once four peers have synced `counter`.
     pub async fn have_witnessed(&self, counter: Counter) {
-        let signature = self.env.key.sign(self.env.charter.id(), &counter);
+        let signature = self.env.key.sign(self.env.charter.log_id(), &counter);
         let request = Gossip::Counter(SignedCounter { owner: self.env.me, counter, signature });
         self.witnesses.update(|witnesses| *witnesses = Witnesses { counter, ..Witnesses::default() });
         self.note_request(counter);
@@ -132,9 +132,11 @@ impl Counters {
         }
     }
 
-    /// An operator's successor counts afresh.
+    /// An operator's successor counts afresh, and so does everybody after a restoration.
     fn key(&self, owner: ServerId) -> Vec<u8> {
-        [KEY_PREFIX, &self.env.charter.operator(owner).key.0].concat()
+        let charter = &self.env.charter;
+        let restoration = if charter.log_id() == charter.id() { &[][..] } else { &charter.log_id().0 };
+        [KEY_PREFIX, &charter.operator(owner).key.0, restoration].concat()
     }
 
     /// The newest counter of `peer` that is on this disk.
@@ -152,6 +154,6 @@ impl Counters {
     pub fn is_ours_and_beyond(&self, signed: &SignedCounter, known: Counter) -> bool {
         let key = &self.env.charter.operator(self.env.me).key;
         signed.counter > known
-            && key.verify(self.env.charter.id(), &signed.counter, &signed.signature).is_ok()
+            && key.verify(self.env.charter.log_id(), &signed.counter, &signed.signature).is_ok()
     }
 }

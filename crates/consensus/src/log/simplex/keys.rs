@@ -35,7 +35,8 @@ impl Keys {
             PublicKey::decode(charter.operator(server).key.0.to_vec()).expect("charters check keys")
         });
         let key = PrivateKey::decode(key.expose_bytes().to_vec()).expect("any 32 bytes are a key");
-        let namespace = [&b"gridlock v1 log "[..], &charter.id().0, &charter.epoch().to_le_bytes()].concat();
+        let namespace =
+            [&b"gridlock v1 log "[..], &charter.log_id().0, &charter.epoch().to_le_bytes()].concat();
         let scheme = Scheme::signer(&namespace, Set::from_iter_dedup(servers.clone()), key);
         Self { scheme: scheme.expect("the key is an operator's"), servers }
     }

@@ -44,6 +44,8 @@ struct Book {
     first_run: u32,
     /// The last run of its last day.
     last_run: Option<u32>,
+    /// By a restore.
+    is_ended: bool,
 }
 
 impl fmt::Display for Book {
@@ -155,6 +157,14 @@ impl Checker {
                     format!("run {published} was published by four servers")
                 });
             }
+            What::Restored { last_published, first_run, .. } => {
+                self.verdict.require(first_run > last_published, Promise::OneResult, || {
+                    format!(
+                        "after a restore run {first_run} is open, and {last_published} had been published"
+                    )
+                });
+                self.books.values_mut().flatten().for_each(|book| book.is_ended = true);
+            }
             What::Failed(ref error) => {
                 self.verdict.require(false, Promise::GoesOn, || format!("at {at}: {error}"))
             }
@@ -226,7 +236,7 @@ impl Checker {
 
     fn book_in(&self, firm: FirmIndex, run: u32) -> Option<&Book> {
         let newest = self.books.get(&firm)?.iter().rfind(|book| book.first_run <= run);
-        newest.filter(|book| run < book.first_run + self.expiry_runs)
+        newest.filter(|book| run < book.first_run + self.expiry_runs && !book.is_ended)
     }
 
     /// What was traded when the book's file was written, less every setoff so far.

@@ -1,0 +1,167 @@
+//! The operators restore the cooperative from a backup, which lacks later books and runs.
+
+use gridlock_in_process::Backup;
+use gridlock_protocol::Limits;
+use serde_json::{Value, json};
+
+use crate::desk::{Desk, held_back};
+
+/// The backup is made after run 1, in which the firm has two bills and a sale of 10 each, and 1 is set off.
+fn backed_up() -> (Desk, Backup) {
+    let a = Desk::new();
+    a.send("1=10 2=10 >3=10");
+    a.night("1=1 >3=1");
+    let backup = a.cooperative.back_up();
+    (a, backup)
+}
+
+fn tells_of_it(events: &[Value]) -> bool {
+    events.iter().any(|event| !event["restoration"].is_null())
+}
+
+#[test]
+fn watch_tells_what_is_lost_and_sends_the_lost_book_again_less_the_lost_run() {
+    let (a, backup) = backed_up();
+    a.withdraw("2");
+    a.night("1=4 >3=4");
+    a.watch("open.csv");
+    let first_run = a.cooperative.restore_from(&backup);
+    assert_eq!(a.offer(), "");
+
+    assert!(tells_of_it(&a.watch("open.csv")));
+    assert_eq!(a.offer(), "1=5 >3=5");
+    assert!(!tells_of_it(&a.watch("open.csv")));
+    a.night("1=2 >3=2");
+    let status = a.run("status");
+    assert_eq!((&status["is_saved"], &status["statements"]), (&json!(true), &json!([1, 2, first_run])));
+    a.run("verify");
+}
+
+#[test]
+fn a_book_is_not_called_saved_until_it_is_sent_again() {
+    let (a, backup) = backed_up();
+    a.night("");
+    a.run("status");
+    a.night("");
+    let first_run = a.cooperative.restore_from(&backup);
+    let status = a.attempt("status").pop().unwrap();
+    assert_eq!(status["is_saved"], false);
+    assert_eq!(status["restoration"], json!({"kept_through": 1, "known_through": 2, "first_run": first_run}));
+    a.run("send");
+    assert_eq!((a.offer(), a.run("status")["is_saved"].take()), ("1=9 2=10 >3=9".into(), json!(true)));
+}
+
+#[test]
+fn a_statement_that_the_backup_has_is_fetched_afterwards() {
+    let (a, backup) = backed_up();
+    a.cooperative.restore_from(&backup);
+    for desk in [&a, &a.recovered("new")] {
+        assert_eq!(desk.run("statement --run 1")["payables"]["setoff_cents"], 100);
+    }
+}
+
+/// The gap has millions of numbers, and must not count among the runs for which a remainder is guarded.
+#[test]
+fn a_setoff_from_before_the_gap_is_still_recent() {
+    let (a, backup) = backed_up();
+    a.night("1=4 >3=4");
+    a.run("status");
+    a.cooperative.restore_from(&backup);
+    a.run("send");
+    a.quiet_nights(3);
+    a.try_to_send("1=8 2=10 >3=5", "--booked-through 2 --as-stated");
+    assert_eq!(a.offered("1"), 5);
+}
+
+#[test]
+fn a_second_restore_from_the_same_backup_keeps_both_lost_runs() {
+    let (a, backup) = backed_up();
+    let mut runs = vec![1];
+    for _ in 0..2 {
+        runs.push(a.cooperative.restore_from(&backup).0);
+        a.run("send");
+        a.night("1=2 >3=2");
+        a.run("status");
+    }
+    a.cooperative.restore_from(&backup);
+    a.run("send");
+    assert!(runs.is_sorted_by(|earlier, later| earlier < later));
+    assert_eq!((a.offer(), a.run("status")["statements"].take()), ("1=5 2=10 >3=5".into(), json!(runs)));
+}
+
+#[test]
+fn a_folder_that_may_lack_another_computers_withdrawal_offers_nothing_unasked() {
+    for is_new in [false, true] {
+        let (office, backup) = backed_up();
+        let laptop = office.recovered("laptop");
+        office.withdraw("2");
+        office.cooperative.restore_from(&backup);
+        let desk = if is_new { office.recovered("new") } else { laptop };
+        desk.attempt("send");
+        assert_eq!(office.offer(), "");
+        assert!(held_back(&desk.send("1=10 2=10 >3=10")).contains(&"2"));
+        assert_eq!(office.offered("2"), 0);
+    }
+}
+
+#[test]
+fn the_first_computer_starts_afresh_too_once_it_has_seen_a_second() {
+    let (office, backup) = backed_up();
+    let laptop = office.recovered("laptop");
+    laptop.run("send");
+    office.run("send");
+    laptop.withdraw("2");
+    office.cooperative.restore_from(&backup);
+    office.attempt("send");
+    assert_eq!(office.offered("2"), 0);
+}
+
+#[test]
+fn a_book_that_had_expired_is_not_brought_back() {
+    let a = Desk::with(Limits { book_expiry_runs: 2, ..Limits::default() });
+    a.send("1=10 >3=10");
+    a.quiet_nights(1);
+    let backup = a.cooperative.back_up();
+    a.quiet_nights(1);
+    a.cooperative.restore_from(&backup);
+    a.watch("");
+    a.attempt("send");
+    assert_eq!(a.offer(), "");
+}
+
+/// Both firms play here, and runs cancel what the two agree on.
+#[test]
+fn a_lost_setoff_that_only_one_partner_knows_is_not_made_again_and_the_other_gets_it_from_a_notice() {
+    for lost_euros in [4, 10] {
+        let a = Desk::new();
+        let b = a.in_folder("partner");
+        b.run("init --charter charter.toml --id B");
+        a.cooperative.enrol("B", b.key().public());
+        let b_sends = |euros: u64, flags: &str| {
+            let rows = format!(
+                "side,counterparty,number,amount\nreceivable,A,1,{euros}.00\npayable,A,2,{euros}.00\n"
+            );
+            b.write("partner.csv", &rows);
+            b.run(&format!("send partner.csv {flags}"));
+        };
+        a.send("1=10 >2=10");
+        b_sends(10, "--booked-through 0");
+        a.cooperative.night(0);
+        let backup = a.cooperative.back_up();
+        assert_eq!(a.cooperative.night(100 * lost_euros), 100 * lost_euros);
+        a.run("status");
+
+        a.cooperative.restore_from(&backup);
+        [&a, &b].iter().for_each(|desk| _ = desk.run("send"));
+        assert_eq!(a.cooperative.night(u64::MAX), 0);
+
+        a.run("notice --counterparty B --run 2 --out notice.txt");
+        let notice = b.run("verify-notice notice.txt");
+        let lines = notice["invoices"].as_array().unwrap().iter().map(|line| &line["setoff_cents"]);
+        assert_eq!(Vec::from_iter(lines), [100 * lost_euros; 2]);
+        if lost_euros < 10 {
+            b_sends(10 - lost_euros, "--booked-through 2");
+            assert_eq!(a.cooperative.night(u64::MAX), 100 * (10 - lost_euros));
+        }
+    }
+}

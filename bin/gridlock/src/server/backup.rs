@@ -1,0 +1,122 @@
+//! `gridlock server backup` and `gridlock server restore`.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use gridlock_protocol::{Enactment, Endorsed, Health, QUORUM};
+use gridlock_server::{Restore, ServerDir};
+use jiff::Timestamp;
+use serde_json::json;
+
+use super::amendments::client_of;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// The server's directory.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The backup's folder. Use the same one each time: only what is new is copied.
+    #[arg(long, value_name = "FOLDER")]
+    to: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The server's directory, with its identity.key and charter.toml.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// A backup. Give your own, and a copy of the newest that any operator has.
+    #[arg(long, value_name = "FOLDER")]
+    from: Vec<PathBuf>,
+    /// The file that goes from operator to operator. The first makes it, and each adds a signature.
+    #[arg(long, value_name = "FILE")]
+    proposal: PathBuf,
+    /// For a new proposal: the time that five operators have to sign. No run closes until it is over.
+    #[arg(long, value_name = "MINUTES", default_value_t = 360, value_parser = clap::value_parser!(u64).range(2..=Restore::MOST_MINUTES))]
+    within: u64,
+    /// Set this server's data aside, give it the backup's, and sign. That cannot be taken back. Without this, the
+    /// proposal is only shown.
+    #[arg(long)]
+    sign: bool,
+}
+
+pub fn back_up(args: &BackupArgs, json: bool) -> anyhow::Result<()> {
+    let run = ServerDir::new(&args.dir).back_up(&args.to)?;
+    if json {
+        println!("{}", json!({ "run": run, "backup": args.to }));
+    } else {
+        println!("{} has the cooperative as of run {run}, and was read through.", args.to.display());
+    }
+    Ok(())
+}
+
+pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
+    let (dir, now_ms) = (ServerDir::new(&args.dir), || Timestamp::now().as_millisecond());
+    let restore = Restore::new(&dir, &args.from)?;
+    let mut proposal = match read_proposal(&args.proposal)? {
+        Some(proposal) => proposal,
+        None => {
+            ensure!(
+                !args.from.is_empty(),
+                "there is no such proposal. To make one, name a backup with --from"
+            );
+            restore.propose(now_ms(), args.within)?
+        }
+    };
+    let gap = proposal.message.gap().context("this proposal is not one to restore")?;
+    if args.sign && restore.is_to_sign(&proposal)? {
+        check_that_the_log_has_stopped(&dir, &restore)?;
+        restore.sign(&mut proposal, now_ms)?;
+        fs::write(&args.proposal, serde_json::to_vec_pretty(&proposal)?)
+            .with_context(|| format!("cannot write {}", args.proposal.display()))?;
+    }
+    let (missing, deadline) = (restore.missing_signatures(&proposal)?, gap.before.minute());
+    let next_step = if missing == 0 {
+        restore.finish(&proposal)?;
+        "Five have signed. Give all operators this proposal, and start the server.".into()
+    } else if restore.is_to_sign(&proposal)? {
+        "Nothing was changed. To sign, add --sign: this server then leaves the old log, and its seeds are erased once \
+         it has caught up with the new one. A signature cannot be taken back."
+            .into()
+    } else {
+        format!("This server is ready. {missing} more must sign: pass the proposal on.")
+    };
+    if json {
+        let outcome = json!({ "run": gap.after, "first_run": gap.before, "sign_before": deadline, "signatures_missing": missing });
+        println!("{outcome}");
+    } else {
+        println!(
+            "The cooperative goes back to the publication of run {}. Every book ends. Later runs are lost, and so are \
+             later enrolments, suspensions and REPLACED KEYS of firms: repeat those at once.\n\
+             It goes on with run {}. Signing ends at {deadline}, and no run closes before that.\n{next_step}",
+            gap.after, gap.before
+        );
+    }
+    Ok(())
+}
+
+fn read_proposal(path: &Path) -> anyhow::Result<Option<Endorsed<Enactment>>> {
+    let read = || match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
+        bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
+    };
+    read().with_context(|| path.display().to_string())
+}
+
+fn check_that_the_log_has_stopped(dir: &ServerDir, restore: &Restore) -> anyhow::Result<()> {
+    let settings = dir.settings()?;
+    let statuses = tokio::runtime::Runtime::new()?
+        .block_on(async { client_of(restore.charter().clone(), settings).statuses(STATUS_TIMEOUT).await });
+    let health = statuses.into_iter().filter_map(|(_, status)| Some(status.ok()?.health));
+    ensure!(
+        health.filter(|health| matches!(health, Health::Serving | Health::Copying)).count() < QUORUM,
+        "nothing was changed: five servers take part, so the cooperative needs no restore. If this server's disk is \
+         lost, use `gridlock server recover`"
+    );
+    Ok(())
+}

@@ -1,0 +1,179 @@
+//! The drill of `docs/back-up-and-restore.md`, on seven real servers. `tests/promises.rs` plays the nights that follow.
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use gridlock_client::SealedBook;
+use gridlock_cluster::Cluster;
+use gridlock_protocol::{Digest, Limits, ServerId, decode};
+use gridlock_sharing::{HeldSeeds, Pair, Seed};
+use serde_json::{Value, json};
+
+use crate::firm::{CHARTER, Workdir};
+use crate::secrets::image_of;
+use crate::{PATIENCE, files_under};
+
+type Bytes = [u8; 32];
+
+fn bytes_of(held: &HeldSeeds) -> Vec<Bytes> {
+    let bytes = |(pair, seed): (Pair, &Seed)| {
+        *seed.for_peer(pair, pair.holders().next().unwrap()).unwrap().as_bytes()
+    };
+    held.iter().map(bytes).collect()
+}
+
+/// Those of the firms' books, and those that the servers have dealt and hold now.
+fn seeds(dir: &Path) -> HashSet<Bytes> {
+    let mut seeds = HashSet::new();
+    for path in ["A", "B"].iter().flat_map(|firm| files_under(&dir.join(firm).join("books"))) {
+        let (book, _): (SealedBook, Digest) = decode(&fs::read(path).unwrap()).unwrap();
+        seeds.extend(ServerId::ALL.into_iter().flat_map(|server| bytes_of(&book.deposit(server).seeds)));
+    }
+    for server in ServerId::ALL {
+        let files = files_under(&dir.join(format!("coop/server-{server}/data/runs/keys")));
+        // The seeds of a release pad are public, and their file goes soon after the publication.
+        let audits = files.iter().filter_map(|path| decode::<HeldSeeds>(&fs::read(path).ok()?).ok());
+        seeds.extend(audits.flat_map(|held| bytes_of(&held)));
+    }
+    seeds
+}
+
+fn seeds_in(folder: &Path, seeds: &HashSet<Bytes>) -> usize {
+    image_of(folder).array_windows().filter(|&bytes| seeds.contains(bytes)).count()
+}
+
+fn until_all_seven(workdir: &Workdir, holds: impl Fn(&Value) -> bool) {
+    let began = Instant::now();
+    loop {
+        let status = workdir.run(&format!("status {CHARTER}")).unwrap_or_default();
+        if status["servers"].as_array().is_some_and(|all| all.iter().all(|it| holds(&it["status"]))) {
+            return;
+        }
+        assert!(began.elapsed() < PATIENCE, "{status}");
+        std::thread::sleep(Duration::from_millis(250));
+    }
+}
+
+fn lose_disk(cluster: &Cluster, server: ServerId) {
+    cluster.kill(&[server]);
+    fs::remove_dir_all(cluster.server_dir(server).join("data")).unwrap();
+}
+
+#[test]
+fn the_guides_drill_brings_a_cooperative_back_without_a_seed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, workdir) = (dir.path(), Workdir(dir.path()));
+    let cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let back_up =
+        |server: u8| workdir.run(&format!("server backup --dir coop/server-{server} --to backup-{server}"));
+    let restore = |server: u8, words: &str| {
+        workdir.run(&format!("server restore --dir coop/server-{server} --proposal restore.json{words}"))
+    };
+    let night = |run, euros: u64| {
+        workdir
+            .send(
+                "A",
+                &format!("payable,b,1,100.00\nreceivable,b,{run}0,{euros}.00"),
+                " --add --booked-through 0",
+            )
+            .unwrap();
+        workdir
+            .send(
+                "B",
+                &format!("receivable,a,1,100.00\npayable,a,{run}0,{euros}.00"),
+                " --add --booked-through 0",
+            )
+            .unwrap();
+        assert_eq!(workdir.clear("A", run)["setoff_cents"], 100 * euros);
+        until_all_seven(&workdir, |it| it["published"] == run && it["health"] == "Serving");
+    };
+    assert!(back_up(1).unwrap_err().contains("nothing to back up yet"));
+
+    // Copies of two ages, with a refresh between them. Run 3 is in none, and B has fetched only run 1.
+    night(1, 10);
+    (1..=4).for_each(|server| assert_eq!(back_up(server).unwrap()["run"], 1));
+    let mut old_seeds = seeds(dir);
+    workdir.as_operators("refresh");
+    night(2, 20);
+    until_all_seven(&workdir, |it| it["has_erased_old_seeds"] == true);
+    old_seeds.extend(seeds(dir));
+    assert_eq!(back_up(5).unwrap()["run"], 2);
+    let a_file = files_under(&dir.join("backup-5/books")).pop().unwrap();
+    let intact = fs::read(&a_file).unwrap();
+    fs::write(&a_file, &intact[1..]).unwrap();
+    cluster.kill(&ServerId::ALL[4..5]);
+    assert!(restore(5, " --from backup-5 --sign").unwrap_err().contains("needs no restore"));
+    back_up(5).unwrap();
+    assert!(fs::read(&a_file).unwrap() == intact, "a stopped server's backup mends the damage");
+    cluster.start_all().unwrap();
+    workdir.as_operators("close --run 3");
+    until_all_seven(&workdir, |it| it["published"] == 3);
+    workdir.run("firm status --dir A").unwrap();
+    assert!(seeds_in(&dir.join("coop/server-1/data"), &old_seeds) > 0, "the search would miss them");
+    (1..=5).for_each(|server| assert_eq!(seeds_in(&dir.join(format!("backup-{server}")), &old_seeds), 0));
+
+    // Server 1 keeps its disk but for its newest point, 6 goes on running, and the others lose theirs.
+    cluster.kill(&ServerId::ALL[..1]);
+    [1, 2, 3, 4, 6].into_iter().for_each(|index| lose_disk(&cluster, ServerId::ALL[index]));
+    let newest = |server: u8| format!(" --from backup-{server} --from backup-5 --sign");
+    assert!(restore(1, &newest(1)).unwrap_err().contains("run 3 can be had"));
+    fs::remove_dir_all(dir.join("coop/server-1/data/point")).unwrap();
+    assert_eq!(restore(1, " --from backup-1").unwrap()["signatures_missing"], 5);
+    assert!(!dir.join("restore.json").exists(), "a look changes nothing");
+    restore(2, " --from backup-2 --sign").unwrap();
+    assert!(restore(5, &newest(5)).unwrap_err().contains("run 2 can be had"));
+    fs::remove_file(dir.join("restore.json")).unwrap();
+
+    let first_run = restore(5, &newest(5)).unwrap()["first_run"].take();
+    assert!(restore(1, " --from backup-1 --sign").unwrap_err().contains("get a copy of that"));
+    fs::write(&a_file, &intact[1..]).unwrap();
+    restore(1, &newest(1)).unwrap_err();
+    assert!(!dir.join("coop/server-1/data/set-aside").exists(), "a damaged backup changes nothing");
+    fs::write(&a_file, intact).unwrap();
+    let proposal = fs::read_to_string(dir.join("restore.json")).unwrap();
+    let mut lapsed = crate::json(&proposal);
+    lapsed["signatures"] = json!([]);
+    let an_hour_ago = (first_run.as_u64().unwrap() - 420).to_string();
+    fs::write(dir.join("restore.json"), lapsed.to_string().replace(&first_run.to_string(), &an_hour_ago))
+        .unwrap();
+    assert!(restore(1, &newest(1)).unwrap_err().contains("can be signed only"));
+    fs::write(dir.join("restore.json"), proposal).unwrap();
+    assert!(workdir.run("server run --dir coop/server-5").unwrap_err().contains("has signed a restore"));
+
+    (1..=4).for_each(|server| {
+        assert_eq!(restore(server, &newest(server)).unwrap()["signatures_missing"], 4 - server)
+    });
+    [1, 2, 3, 5, 7].into_iter().for_each(|server| _ = restore(server, "").unwrap());
+    cluster.start_all().unwrap();
+    until_all_seven(&workdir, |it| {
+        it["open_run"] == first_run && it["health"] == "Serving" && it["has_erased_old_seeds"] == true
+    });
+    for server in ServerId::ALL {
+        assert_eq!(seeds_in(&cluster.server_dir(server).join("data"), &old_seeds), 0, "on server {server}");
+    }
+    let results = |folder: &str| {
+        HashSet::<_>::from_iter(
+            files_under(&dir.join(folder)).iter().map(|it| it.file_name().unwrap().to_owned()),
+        )
+    };
+    let kept = results("coop/server-6/data/runs/blobs");
+    assert!(kept.is_subset(&results("backup-5/blobs")), "the survivor still has a file of run 3");
+
+    // B fetches run 2 only now, and can still give notice of it. A keeps the run that the servers have lost.
+    for firm in ["A", "B"] {
+        let events = workdir.watch(firm, "");
+        assert!(events.iter().any(|it| it["restoration"]["kept_through"] == 2), "{events:?}");
+        assert_eq!(workdir.run(&format!("firm status --dir {firm}")).unwrap()["is_saved"], true);
+        assert_eq!(workdir.offered(firm), [7000]);
+    }
+    assert_eq!(
+        (workdir.to_book("A"), workdir.to_book("B")),
+        ([1000, 2000, 0].map(Value::from).into(), [1000, 2000].map(Value::from).into())
+    );
+    workdir.run("firm notice --dir B --counterparty A --run 2 --out notice.txt").unwrap();
+    workdir.run("firm verify-notice --dir A notice.txt").unwrap();
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    assert_eq!(workdir.to_book("new"), [1000, 2000]);
+}

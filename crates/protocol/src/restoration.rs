@@ -1,0 +1,122 @@
+//! Bringing a cooperative back from a backup. `journal/backups-without-seeds.md` has the argument.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amendment, Charter, CharterId, Digest, Enactment, Endorsed, Invalid, QUORUM, RunId, Signable, Since,
+};
+
+/// The replicated state just after a run was published. A server signs it only if its own was the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestorePoint {
+    /// That run.
+    pub run: RunId,
+    /// The hash of the encoded state.
+    pub state: Digest,
+}
+
+impl RestorePoint {
+    /// The first version of the charter under which servers make them.
+    pub const SINCE_VERSION: u8 = 4;
+}
+
+impl Signable for RestorePoint {
+    const NAMESPACE: &'static str = "gridlock v4 restore point";
+}
+
+impl Endorsed<RestorePoint> {
+    /// Checks that five signed who held their seats then, and that no restoration has given its run up since.
+    pub fn check(&self, charter: &Charter) -> Result<&RestorePoint, Invalid> {
+        let run = self.message.run;
+        if charter.gaps().any(|gap| gap.contains(run)) {
+            return Err(Invalid::Mismatch);
+        }
+        self.verify_under(charter.id(), charter.signers_of(run), QUORUM)
+    }
+}
+
+/// The run numbers that a restoration has skipped. Some may have had results, which no server gives out any more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// The run of the [`RestorePoint`].
+    pub after: RunId,
+    /// The first run of the restored cooperative. It is the number of a [minute](RunId::of_minute).
+    pub before: RunId,
+}
+
+impl Gap {
+    /// Whether `run` was skipped.
+    pub fn contains(self, run: RunId) -> bool {
+        self.after < run && run < self.before
+    }
+
+    /// It counts as published.
+    pub fn last(self) -> RunId {
+        RunId(self.before.0.saturating_sub(1))
+    }
+}
+
+impl RunId {
+    /// The minutes since 1970. A restored cooperative closes no run before the minute of its number, so the clock
+    /// bounds the runs that a backup can lack.
+    pub fn of_minute(unix_ms: i64) -> Self {
+        Self((unix_ms / 60_000).try_into().unwrap_or(0))
+    }
+
+    /// When the minute of this number begins.
+    pub fn minute(self) -> Timestamp {
+        let second = i64::try_from(self.0.saturating_mul(60)).ok();
+        second.and_then(|second| Timestamp::from_second(second).ok()).unwrap_or(Timestamp::MAX)
+    }
+}
+
+impl Enactment {
+    /// What it skips, if it is a restoration.
+    pub fn gap(&self) -> Option<Gap> {
+        self.restores.0.map(|point| Gap { after: point.run, before: self.open_run })
+    }
+}
+
+impl Charter {
+    /// The enactment by which it begins again from `point`, with `first_run` open and the log's views after `view`.
+    pub fn restoration(&self, point: RestorePoint, first_run: RunId, view: u64) -> Enactment {
+        let terms = self.agreed_terms().clone();
+        Enactment {
+            amendment: Amendment { replaces: self.digest(), last_run: first_run, terms },
+            open_run: first_run,
+            first_unpublished: first_run,
+            first_undecided: first_run,
+            block: (view, point.digest(self.id())),
+            restores: Since(Some(point)),
+        }
+    }
+
+    /// Those of all restorations, oldest first.
+    pub fn gaps(&self) -> impl DoubleEndedIterator<Item = Gap> {
+        self.enactments.iter().filter_map(|it| it.message.gap())
+    }
+
+    /// Whether the cooperative has been restored since `run` was open. Servers have no seeds of such a run or its books.
+    pub fn is_restored_since(&self, run: RunId) -> bool {
+        self.gaps().any(|gap| run < gap.before)
+    }
+
+    /// The run that is so many before `run`, where gaps do not count.
+    pub fn runs_before(&self, mut run: RunId, mut count: u64) -> RunId {
+        for gap in self.gaps().rev() {
+            let since = run.0.saturating_sub(gap.before.0);
+            if run > gap.after && since < count {
+                (run, count) = (gap.after.next(), count - since);
+            }
+        }
+        RunId(run.0.saturating_sub(count))
+    }
+
+    /// What votes, entries and rollback counters are signed under. Each restoration has its own, so that nothing can be
+    /// replayed from a lost log.
+    pub fn log_id(&self) -> CharterId {
+        let last = self.enactments.iter().rfind(|it| it.message.gap().is_some());
+        last.map_or(self.id(), |last| CharterId(last.message.digest(self.id()).0))
+    }
+}

@@ -1,0 +1,72 @@
+//! How `server backup` gets the contents of books. Only one process can open their store, so a running server hands them
+//! out over a socket in its folder. No seed goes that way.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::Arc;
+
+use gridlock_protocol::{decode, encode};
+use gridlock_rules::state::BookKey;
+
+use super::folder::{named, read_record, write_record};
+use crate::books::{Books, Record};
+use crate::process::dir::ServerDir;
+use crate::process::error::ServerError;
+use crate::store::{BySize, FjallStore, Store};
+
+/// Answers one backup at a time, on a thread of its own. The caller must have claimed the folder.
+pub(in crate::process) fn serve_books(dir: &ServerDir, books: &Arc<Books>) {
+    let (path, books) = (dir.socket_path(), Arc::downgrade(books));
+    let answer = move |mut caller: UnixStream| -> io::Result<()> {
+        loop {
+            let key = decode(&read_record(&mut caller)?).map_err(io::Error::other)?;
+            let book = books.upgrade().and_then(|books| books.get(key));
+            write_record(&mut caller, &book.map_or(Vec::new(), |book| encode(&(book.signed, book.body))))?;
+        }
+    };
+    let listen = || {
+        fs::remove_file(&path).ok();
+        let socket = UnixListener::bind(&path)?;
+        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        let serve = move || socket.incoming().map_while(Result::ok).for_each(|caller| _ = answer(caller));
+        std::thread::Builder::new().name("backups".into()).spawn(serve)
+    };
+    if let Err(error) = listen() {
+        tracing::warn!(%error, path = %path.display(), "this server can be backed up only while it is stopped");
+    }
+}
+
+/// Where a backup reads books.
+pub(super) enum BookSource {
+    Running(UnixStream),
+    Stopped { store: Box<BySize<FjallStore>>, _lock: File },
+}
+
+impl BookSource {
+    pub fn open(dir: &ServerDir) -> Result<Self, ServerError> {
+        match UnixStream::connect(dir.socket_path()) {
+            Ok(server) => Ok(Self::Running(server)),
+            Err(_) => {
+                let _lock = dir.lock()?;
+                dir.check_formats()?;
+                Ok(Self::Stopped { store: dir.open_books()?.into(), _lock })
+            }
+        }
+    }
+
+    pub fn contents(&mut self, key: BookKey) -> io::Result<Vec<u8>> {
+        let contents = match self {
+            Self::Running(server) => {
+                let answer = write_record(server, &encode(&key)).and_then(|()| read_record(server));
+                named("the running server".as_ref(), answer.map_err(|_| ErrorKind::BrokenPipe.into()))?
+            }
+            Self::Stopped { store, .. } => {
+                store.get(&Record::Contents.of(key)).map_err(io::Error::other)?.unwrap_or_default().into()
+            }
+        };
+        let missing = || io::Error::new(ErrorKind::NotFound, format!("the server lacks the book {}", key.1));
+        Some(contents).filter(|contents| !contents.is_empty()).ok_or_else(missing)
+    }
+}
