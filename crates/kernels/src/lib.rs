@@ -1,11 +1,13 @@
 //! SIMD kernels for bit-sliced computation: bit-matrix transposition, permutation networks and carry-less
-//! multiplication in GF(2⁶⁴). Part of the trusted core. Of the product, only this crate and one line of the
+//! multiplication. Part of the trusted core. Of the product, only this crate and one line of the
 //! platform may use `unsafe`.
 //!
 //! Each kernel picks its instructions at run time and is tested against a portable version.
 #![allow(unsafe_code)]
 
 pub mod benes;
+pub mod blend;
+pub mod gf63;
 pub mod gf64;
 pub mod gram;
 #[cfg(feature = "memory")]
@@ -13,5 +15,5 @@ pub mod memory;
 pub mod planes;
 pub mod select;
 pub mod simd;
-pub mod stream;
+pub mod tiles;
 pub mod transpose;

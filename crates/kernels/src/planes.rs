@@ -145,6 +145,18 @@ fn apply(masks: &[[u64; 3]; 3], [a, b, c]: [u64; 3]) -> [u64; 3] {
     [row(0), row(1), row(2)]
 }
 
+/// `matrix · planes`.
+#[inline(always)]
+pub(crate) fn apply_lanes<V: Vector>(matrix: Matrix, planes: [V; 3]) -> [V; 3] {
+    let mut mapped = [V::splat(0); 3];
+    for (mapped, row) in mapped.iter_mut().zip(matrix) {
+        for (m, plane) in planes.into_iter().enumerate() {
+            *mapped = mapped.add_and(plane, V::splat(u64::from(row >> m & 1).wrapping_neg()));
+        }
+    }
+    mapped
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -21,7 +21,7 @@ pub enum Level {
     Avx2,
     /// AVX2 and VPCLMULQDQ, as in AMD's Zen 3 and Intel's newer desktop processors.
     Avx2Wide,
-    /// AVX-512 and VPCLMULQDQ.
+    /// AVX-512 with VBMI, GFNI and VPCLMULQDQ, as since Intel's Ice Lake and AMD's Zen 4.
     Avx512,
 }
 
@@ -46,7 +46,8 @@ impl Level {
     fn detect() -> Self {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("pclmulqdq") {
-            return match (is_x86_feature_detected!("vpclmulqdq"), is_x86_feature_detected!("avx512f")) {
+            let has_avx512 = is_x86_feature_detected!("avx512vbmi") && is_x86_feature_detected!("gfni");
+            return match (is_x86_feature_detected!("vpclmulqdq"), has_avx512) {
                 (true, true) => Self::Avx512,
                 (true, false) => Self::Avx2Wide,
                 (false, _) => Self::Avx2,
@@ -114,8 +115,10 @@ pub(crate) trait Vector: Copy {
     fn and(self, other: Self) -> Self;
     fn shl(self, bits: u32) -> Self;
     fn shr(self, bits: u32) -> Self;
-    /// The low and the high word of each lane's carry-less product.
-    fn clmul(self, other: Self) -> (Self, Self);
+    /// Each lane's carry-less product, in an order of the level's own.
+    fn clmul(self, other: Self) -> [Self; 2];
+    /// The low and the high word of each of those products, or of XORs of them.
+    fn low_and_high(products: [Self; 2]) -> [Self; 2];
     fn empty_sum() -> Self::Sum;
     fn clmul_add(self, other: Self, sum: Self::Sum) -> Self::Sum;
     fn total(sum: Self::Sum) -> u128;
@@ -131,13 +134,35 @@ pub(crate) trait Vector: Copy {
         clear.xor(clear.xor(set).and(self))
     }
 
-    /// A hint that `block` will be needed soon.
+    /// `self ^ a & b`.
     #[inline(always)]
-    fn prefetch(_block: &Block) {}
+    fn add_and(self, a: Self, b: Self) -> Self {
+        self.xor(a.and(b))
+    }
+
+    /// Stores it past the caches, where the processor can.
+    ///
+    /// # Safety
+    /// `target` must be writable and aligned to its size, and nothing may touch it before [`Vector::fence`].
+    #[inline(always)]
+    unsafe fn stream(self, target: *mut Block) {
+        // SAFETY: it is writable.
+        unsafe { target.write(self.store()) }
+    }
+
+    /// Waits for such stores.
+    #[inline(always)]
+    fn fence() {}
+
+    /// A hint that `block` will be needed soon. Nothing need be there.
+    #[inline(always)]
+    fn prefetch(_block: *const Block) {}
 
     /// The same for what lies a page further on, if anything does. The processor's own guesses stop at each page.
     #[inline(always)]
-    fn prefetch_after(_block: &Block) {}
+    fn prefetch_after(block: *const Block) {
+        Self::prefetch(block.wrapping_add(64));
+    }
 }
 
 /// Fewer than [`LANES`] words, followed by zeros.

@@ -152,6 +152,11 @@ impl LagrangeConstants {
         Gf8::lagrange(self.server(party_index).point(), others.map(|other| self.server(other).point()), at)
     }
 
+    /// What my share counts for, when all five are interpolated at zero.
+    pub fn among_all(&self) -> Gf8 {
+        self.lagrange
+    }
+
     /// The matrix `B` with `xᵀ·B·y = φ(λ·x·y)`, where λ is my Lagrange coefficient among all five
     /// and φ takes plane 0. For shares `x` and `y` that is my XOR share of the product.
     pub fn product_form(&self) -> Matrix {

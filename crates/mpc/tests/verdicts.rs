@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::Backend;
-use gridlock_kernels::gf64::mul;
+use gridlock_kernels::gf63::mul;
 use gridlock_mpc::{PLANES, Topic};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Gf8, Label, Seed, ServerId};

@@ -47,13 +47,18 @@ impl<M: Multiplier> Vector for Words<M> {
     }
 
     #[inline(always)]
-    fn clmul(self, other: Self) -> (Self, Self) {
+    fn clmul(self, other: Self) -> [Self; 2] {
         let (mut low, mut high) = (self, other);
         for lane in 0..LANES {
             let product = M::clmul(self.0[lane], other.0[lane]);
             (low.0[lane], high.0[lane]) = (product as u64, (product >> 64) as u64);
         }
-        (low, high)
+        [low, high]
+    }
+
+    #[inline(always)]
+    fn low_and_high(products: [Self; 2]) -> [Self; 2] {
+        products
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use std::mem::transmute;
 
 use super::{Block, Kernel, Vector};
 
-#[target_feature(enable = "avx512f,vpclmulqdq")]
+#[target_feature(enable = "avx512vbmi,gfni,vpclmulqdq")]
 pub(super) fn run_avx512<K: Kernel>(kernel: K) -> K::Output {
     kernel.run::<Avx512>()
 }
@@ -46,13 +46,18 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn prefetch(block: &Block) {
-        unsafe { _mm_prefetch(block.as_ptr().cast(), _MM_HINT_T1) }
+    fn prefetch(block: *const Block) {
+        unsafe { _mm_prefetch(block.cast(), _MM_HINT_T1) }
     }
 
     #[inline(always)]
-    fn prefetch_after(block: &Block) {
-        unsafe { _mm_prefetch(block.as_ptr().wrapping_add(512).cast(), _MM_HINT_T1) }
+    unsafe fn stream(self, target: *mut Block) {
+        unsafe { _mm512_stream_si512(target.cast(), self.0) }
+    }
+
+    #[inline(always)]
+    fn fence() {
+        unsafe { _mm_sfence() }
     }
 
     #[inline(always)]
@@ -68,6 +73,12 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn and(self, other: Self) -> Self {
         Self(unsafe { _mm512_and_si512(self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn add_and(self, a: Self, b: Self) -> Self {
+        const XOR_WITH_AND: i32 = 0x78;
+        Self(unsafe { _mm512_ternarylogic_epi64(self.0, a.0, b.0, XOR_WITH_AND) })
     }
 
     #[inline(always)]
@@ -87,9 +98,14 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn clmul(self, other: Self) -> (Self, Self) {
+    fn clmul(self, other: Self) -> [Self; 2] {
         let (even, odd) = self.products(other);
-        unsafe { (Self(_mm512_unpacklo_epi64(even, odd)), Self(_mm512_unpackhi_epi64(even, odd))) }
+        [Self(even), Self(odd)]
+    }
+
+    #[inline(always)]
+    fn low_and_high([Self(even), Self(odd)]: [Self; 2]) -> [Self; 2] {
+        unsafe { [Self(_mm512_unpacklo_epi64(even, odd)), Self(_mm512_unpackhi_epi64(even, odd))] }
     }
 
     #[inline(always)]
@@ -128,12 +144,6 @@ impl<const WIDE: bool> Avx2<WIDE> {
             let (even, odd) = narrow_products(a, b);
             (_mm256_set_m128i(even[1], even[0]), _mm256_set_m128i(odd[1], odd[0]))
         }
-    }
-
-    #[inline(always)]
-    fn low_and_high_words(a: __m256i, b: __m256i) -> (__m256i, __m256i) {
-        let (even, odd) = Self::products(a, b);
-        unsafe { (_mm256_unpacklo_epi64(even, odd), _mm256_unpackhi_epi64(even, odd)) }
     }
 
     /// Two halves whose XOR is that of the four products.
@@ -175,13 +185,21 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     }
 
     #[inline(always)]
-    fn prefetch(block: &Block) {
-        unsafe { _mm_prefetch(block.as_ptr().cast(), _MM_HINT_T1) }
+    fn prefetch(block: *const Block) {
+        unsafe { _mm_prefetch(block.cast(), _MM_HINT_T1) }
     }
 
     #[inline(always)]
-    fn prefetch_after(block: &Block) {
-        unsafe { _mm_prefetch(block.as_ptr().wrapping_add(512).cast(), _MM_HINT_T1) }
+    unsafe fn stream(self, target: *mut Block) {
+        unsafe {
+            _mm256_stream_si256(target.cast(), self.0);
+            _mm256_stream_si256(target.cast::<__m256i>().add(1), self.1);
+        }
+    }
+
+    #[inline(always)]
+    fn fence() {
+        unsafe { _mm_sfence() }
     }
 
     #[inline(always)]
@@ -216,10 +234,19 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     }
 
     #[inline(always)]
-    fn clmul(self, other: Self) -> (Self, Self) {
-        let (first, second) =
-            (Self::low_and_high_words(self.0, other.0), Self::low_and_high_words(self.1, other.1));
-        (Self(first.0, second.0), Self(first.1, second.1))
+    fn clmul(self, other: Self) -> [Self; 2] {
+        let (first, second) = (Self::products(self.0, other.0), Self::products(self.1, other.1));
+        [Self(first.0, second.0), Self(first.1, second.1)]
+    }
+
+    #[inline(always)]
+    fn low_and_high([even, odd]: [Self; 2]) -> [Self; 2] {
+        unsafe {
+            [
+                Self(_mm256_unpacklo_epi64(even.0, odd.0), _mm256_unpacklo_epi64(even.1, odd.1)),
+                Self(_mm256_unpackhi_epi64(even.0, odd.0), _mm256_unpackhi_epi64(even.1, odd.1)),
+            ]
+        }
     }
 
     #[inline(always)]

@@ -8,8 +8,6 @@ use crate::simd::Level;
 
 pub fn has_avx512() -> bool {
     Level::current() == Level::Avx512
-        && is_x86_feature_detected!("avx512vbmi")
-        && is_x86_feature_detected!("gfni")
 }
 
 pub fn has_avx2() -> bool {

@@ -3,7 +3,7 @@
 use gridlock_platform::sync::channel::{Receiver, Sender, channel};
 use gridlock_platform::thread;
 
-use super::batch::Batch;
+use super::batch::{Batch, Room};
 use super::claim::{BlindClaim, Claim};
 use crate::party::{Party, Transcripts};
 use crate::{Fault, Topic};
@@ -86,13 +86,13 @@ impl Checker {
 }
 
 fn serve(party: &mut Party, requests: Receiver<Request>, give_back: impl Fn(Batch)) -> Result<(), Fault> {
-    let mut so_far = Claim::default();
+    let (mut so_far, mut room) = (Claim::default(), Room::default());
     for request in requests {
         match request {
             Request::Check(mut batch, transcripts) => {
                 party.adopt_transcripts(&transcripts);
                 party.compare_transcripts(Topic::BatchTranscript)?;
-                batch.reduce(party, &mut so_far)?;
+                batch.reduce(party, &mut so_far, &mut room)?;
                 give_back(*batch);
             }
             Request::Conclude(answer) => {

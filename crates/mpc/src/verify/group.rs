@@ -4,15 +4,16 @@
 //! operands are the same column follows from the circuit, so all members find the same groups.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use gridlock_kernels::gram::{TILE_WORDS, Term};
+use gridlock_kernels::tiles::{FEWEST_ROWS, TILE_WIDTH, TILE_WORDS, Term, Words, height_for};
 
-use super::tile_buffer::{Gates, Words};
+use super::tile_buffer::Gates;
 
 /// Shorter gates are never worth padding to a tile.
-pub(crate) const FEWEST_WORDS: usize = TILE_WORDS / 4;
+pub(crate) const FEWEST_WORDS: usize = FEWEST_ROWS * TILE_WIDTH / 2;
 /// A group's tiles should stay in the L2 cache, and take a batch only a little past its size.
-const MOST_COLUMNS: usize = 32;
+pub(crate) const MOST_COLUMNS: usize = 64;
 
 /// Gates of one length, with each of their operands once.
 #[derive(Default)]
@@ -82,18 +83,35 @@ impl<'a> Group<'a> {
         self
     }
 
-    /// How many tiles are logged as a group. The last is padded, if that is less work than its gates one by one.
-    pub fn tiles(&self) -> usize {
+    /// The words that are logged as a group, tile by tile. Less than a whole tile is only where that is less work than
+    /// its gates one by one.
+    pub fn tiles(&self) -> impl Iterator<Item = Range<usize>> {
         let len = self.z[0][0].len();
-        // A product's part of the Gram matrix, blending a tile and merging a pair each take about as long.
-        let work = |x: usize, y: usize| self.terms.len() + x + 2 * y;
-        let padded = TILE_WORDS * work(self.x.len(), self.y.len());
-        len / TILE_WORDS + usize::from(padded < len % TILE_WORDS * work(self.terms.len(), self.terms.len()))
+        std::iter::successors(Some(0..0), move |last| {
+            let words =
+                if len - last.end < TILE_WORDS { self.cheapest(len - last.end).1 } else { TILE_WORDS };
+            (words > 0).then_some(last.end..last.end + words)
+        })
+        .skip(1)
+    }
+
+    /// The least work for so many last words, in instructions, and how many of them the first tile then has.
+    fn cheapest(&self, words: usize) -> (usize, usize) {
+        let terms = self.terms.len();
+        let work = |words: usize, x: usize, y: usize| {
+            let height = height_for(words);
+            terms * (200 + 8 * 3usize.pow(height.ilog2())) + (x + y) * 90 * height + y * 4000
+        };
+        let of_tile = |words| work(words, self.x.len(), self.y.len());
+        let one_by_one = (work(TILE_WORDS, terms, terms) * words / TILE_WORDS, 0);
+        let half = height_for(words) * TILE_WIDTH / 2;
+        let in_parts = (half > FEWEST_WORDS).then(|| (of_tile(half) + self.cheapest(words - half).0, half));
+        in_parts.into_iter().fold(one_by_one.min((of_tile(words), words)), Ord::min)
     }
 
     /// The words after those tiles, gate by gate.
     pub fn rest(&self) -> impl Iterator<Item = Gates<'a>> {
-        let start = self.tiles() * TILE_WORDS;
+        let start = self.tiles().last().map_or(0, |words| words.end);
         let rest = move |words: Words<'a>| words.map(|plane| &plane[start..]);
         let terms = if start < self.z[0][0].len() { &self.terms[..] } else { &[] };
         terms.chunk_by(|left, right| left.z == right.z).map(move |terms| Gates {
@@ -136,7 +154,7 @@ mod tests {
             layer in prop::collection::vec((0..3usize, prop::collection::vec([0..40usize, 0..9usize], 1..6)), 0..70),
         ) {
             let column = |len: u64, number: usize| Vec::from_iter((0..len).map(|word| (number as u64) << 32 | word));
-            let lengths = [130, 400, 1100];
+            let lengths = [40, 300, 1100];
             let operands = lengths.map(|len| Vec::from_iter((0..40).map(|number| column(len, number))));
             let sums = Vec::from_iter(layer.iter().enumerate().map(|(number, gate)| column(lengths[gate.0], number)));
             let layer = Vec::from_iter(layer.iter().zip(&sums).map(|((length, pairs), sum)| Gates {
@@ -156,7 +174,7 @@ mod tests {
                 prop_assert!(group.x.len() >= group.y.len());
                 for term in &group.terms {
                     let columns = [group.x[term.x], group.y[term.y], group.z[term.z]];
-                    logged.extend(product(columns, group.tiles() * TILE_WORDS));
+                    logged.extend(product(columns, group.tiles().last().map_or(0, |words| words.end)));
                 }
                 logged.extend(group.rest().flat_map(|gates| products(&gates)));
             }

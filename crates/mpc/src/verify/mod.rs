@@ -4,5 +4,6 @@
 pub mod batch;
 pub mod checker;
 pub mod claim;
+mod field;
 pub mod group;
 pub mod tile_buffer;

@@ -3,15 +3,17 @@
 use std::array::from_fn;
 use std::iter::repeat;
 
-use gridlock_kernels::gram::{TILE_WIDTH, TILE_WORDS};
+use gridlock_kernels::tiles::{TILE_WIDTH, TILE_WORDS, Words};
 
 use super::batch::Batch;
-use super::claim::{Planes, slices};
 use super::group::Group;
 use crate::PLANES;
 
-/// Some words of a share.
-pub(crate) type Words<'a> = [&'a [u64]; PLANES];
+type Planes = [Vec<u64>; PLANES];
+
+fn slices(planes: &Planes) -> Words<'_> {
+    planes.each_ref().map(Vec::as_slice)
+}
 
 /// Shares of some words of gates, in which `z` should be the XOR of the ANDs of the pairs.
 #[derive(Clone, Default)]
@@ -89,7 +91,7 @@ impl TileBuffer {
     fn empty_into(&mut self, batch: &mut Batch) {
         if self.len() > 0 {
             let pairs = self.pairs.iter().map(|pair| pair.each_ref().map(slices)).collect();
-            batch.push(&Group::of(&Gates { pairs, z: slices(&self.z) }), 0);
+            batch.push(&Group::of(&Gates { pairs, z: slices(&self.z) }), 0..self.len());
             self.pairs.iter_mut().flatten().chain([&mut self.z]).flatten().for_each(Vec::clear);
         }
     }

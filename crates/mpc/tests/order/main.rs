@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 
 use gridlock_circuit::{Abort, Backend, Column, Fabric, FreshMask};
-use gridlock_kernels::gram::TILE_WORDS;
+use gridlock_kernels::tiles::TILE_WORDS;
 use gridlock_mpc::Topic::{self, *};
 use gridlock_mpc::{KeyUse, Member, PLANES, Transport, Tuning};
 use gridlock_mpc_harness::{And as _, Fate, Harness};
