@@ -74,16 +74,27 @@ impl Matrices {
 #[inline]
 #[target_feature(enable = "avx512vbmi")]
 fn flip_bytes(mut vectors: [__m512i; 8]) -> [__m512i; 8] {
-    let places = _mm512_broadcast_i32x4(_mm_set_epi64x(0x0f0e_0d0c_0b0a_0908, 0x0706_0504_0302_0100));
-    for (gap, upper) in [(4, 0xf0), (2, 0xcc), (1, 0xaa)] {
-        let (partners, upper) =
-            (_mm512_xor_si512(places, _mm512_set1_epi8(gap as i8)), u64::MAX / 255 * upper);
-        for pair in 0..4 {
-            let at = pair + pair / gap * gap;
-            let (first, second) = (vectors[at], vectors[at + gap]);
-            vectors[at] = _mm512_mask_shuffle_epi8(first, upper, second, partners);
-            vectors[at + gap] = _mm512_mask_shuffle_epi8(second, !upper, first, partners);
-        }
+    for at in [0, 1, 2, 3] {
+        [vectors[at], vectors[at + 4]] = deal::<4>(vectors[at], vectors[at + 4]);
+    }
+    for at in [0, 1, 4, 5] {
+        [vectors[at], vectors[at + 2]] = deal::<2>(vectors[at], vectors[at + 2]);
+    }
+    for at in [0, 2, 4, 6] {
+        [vectors[at], vectors[at + 1]] = deal::<1>(vectors[at], vectors[at + 1]);
     }
     vectors
+}
+
+/// Of the pieces of so many `BYTES`, the first vector gets the even ones of both, and the second the odd ones.
+#[inline]
+#[target_feature(enable = "avx512vbmi")]
+fn deal<const BYTES: usize>(first: __m512i, second: __m512i) -> [__m512i; 2] {
+    let places = _mm512_broadcast_i32x4(_mm_set_epi64x(0x0f0e_0d0c_0b0a_0908, 0x0706_0504_0302_0100));
+    let partners = _mm512_xor_si512(places, _mm512_set1_epi8(BYTES as i8));
+    let even = u64::MAX / ((1 << BYTES) + 1);
+    [
+        _mm512_mask_shuffle_epi8(first, !even, second, partners),
+        _mm512_mask_shuffle_epi8(second, even, first, partners),
+    ]
 }
