@@ -193,7 +193,7 @@ fn errors_built_to_cancel_do_not() {
         &[(16, 8), (17, 8)],
         &[(16, 8), (24, 8)],
         &[(16, 8), (17, 8), (24, 8), (25, 8)],
-        // X⁶³ + X + 1 would vanish in GF(2⁶³), and X·X⁶³ equals X⁴ + X³ + X + 1 here.
+        // X⁶³ + X + 1 is zero in the check's field, and X·X⁶³ equals X⁴ + X³ + X + 1 in GF(2⁶⁴).
         &[(16, 1 << 63 | 0b11)],
         &[(16, 1 << 63), (17, 0b11011)],
     ];
