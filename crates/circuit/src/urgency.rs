@@ -33,6 +33,10 @@ impl Urgency {
         Self(count as u64 * (TRIP_MS + bits as u64 / BITS_A_MS))
     }
 
+    pub(crate) fn of_trips(trips: f64) -> Self {
+        Self((trips * TRIP_MS as f64) as u64)
+    }
+
     /// What is left after one trip.
     pub fn a_trip_later(self) -> Self {
         Self(self.0.saturating_sub(TRIP_MS))
@@ -63,6 +67,7 @@ pub(crate) fn urgencies(gates: &Gates, order: &Order) -> Vec<Urgency> {
                 chain = chain + Urgency::of_layer(lengths.sum());
                 *urgency = chain;
             }
+            Step::Send(_) | Step::Answer | Step::Receive => unreachable!("it goes by layers"),
             Step::Linear => on_arrival.extend(unpacked(gates, registers).map(|batch| (batch, chain))),
             Step::Depart => {
                 let batch = &gates[registers[0] as usize];

@@ -9,7 +9,7 @@ mod tables;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use gridlock_circuit::{Abort, Backend, Bits, Column, FreshMask, Int, Leak, Opener, Span};
+use gridlock_circuit::{Abort, Backend, Bits, Column, FreshMask, Int, Leak, Opener, Span, Way};
 use gridlock_mpc::{Fault, Member, PLANES, Topic, Tuning};
 use gridlock_mpc_harness::{And, Fate, Harness, Message, Secret};
 use gridlock_sharing::{Label, Seeds, ServerId};
@@ -24,11 +24,14 @@ type Script<'a> = &'a (dyn Fn(ServerId, &mut Member) -> Result<Vec<u64>, Abort> 
 #[derive(Clone, Copy, Debug)]
 struct Setting {
     has_kings: bool,
+    has_flights: bool,
     shards: usize,
 }
 
-const SETTINGS: [Setting; 2] =
-    [Setting { has_kings: false, shards: 1 }, Setting { has_kings: true, shards: 1 }];
+const DIRECT: Setting = Setting { has_kings: false, has_flights: false, shards: 1 };
+const SETTINGS: [Setting; 2] = [DIRECT, Setting { has_kings: true, ..DIRECT }];
+const IN_FLIGHTS: [Setting; 2] =
+    [Setting { has_flights: true, ..SETTINGS[0] }, Setting { has_flights: true, ..SETTINGS[1] }];
 const WITH_SHARDS: [Setting; 2] =
     [Setting { shards: 2, ..SETTINGS[0] }, Setting { shards: 2, ..SETTINGS[1] }];
 
@@ -40,7 +43,7 @@ struct Run {
 
 impl Run {
     fn of(
-        Setting { has_kings, shards }: Setting,
+        Setting { has_kings, has_flights, shards }: Setting,
         script: Script,
         tamper: impl Fn(&mut Message, &[Message]) -> Fate + Send + Sync + 'static,
     ) -> Self {
@@ -54,6 +57,9 @@ impl Run {
         });
         if has_kings {
             harness.tuning = Tuning { one_trip_words: 0, ..harness.tuning };
+        }
+        if has_flights {
+            harness.tuning.trip_bits = if has_kings { 1 } else { 1 << 24 };
         }
         let outcomes = harness.run_shards(shards, script);
         Self { outcomes, sent: std::mem::take(&mut log.lock().unwrap()) }
@@ -141,6 +147,35 @@ fn every_wrong_message_of_a_told_circuit_stops_all_honest_members() {
 #[test]
 fn every_wrong_message_to_one_shard_stops_all_honest_shards() {
     assert_every_wrong_message_stops_all(WITH_SHARDS);
+}
+
+#[test]
+fn every_wrong_message_of_a_flight_stops_all_honest_members() {
+    assert_every_wrong_message_stops_all(IN_FLIGHTS);
+}
+
+/// Each gate has five words, so that every fifth has one. One is told, and both are on their way at once.
+#[test]
+fn what_only_some_hear_of_a_flight_reaches_no_verdict() {
+    let x = Secret::new(5 * 64, &noise(64, 5));
+    for (setting, way) in IN_FLIGHTS.into_iter().zip([Way::Direct, Way::ThroughKings]) {
+        let script = |me, member: &mut Member| {
+            let (x, lane) = (x.share(me), member.lanes().remove(0));
+            let (mask, _) = FreshMask::draw(lane, x.len());
+            let (flights, gates): (_, &[&[_]]) = (lane.flights().unwrap(), &[&[(&x, &x)]]);
+            flights.send(gates, vec![mask], way)?;
+            flights.send(gates, Vec::new(), way)?;
+            (0..2).filter(|_| setting.has_kings).try_for_each(|_| flights.answer())?;
+            (0..2).try_for_each(|_| flights.receive(gates).map(drop))?;
+            member.open(&Column::zeros(PLANES, 1))
+        };
+        for target in Run::messages_of_gates(setting, &script, &[0]) {
+            let (liar, run) = (target.from, Run::with_lie(setting, &script, &target, Lie::FlipLastBit));
+            assert!(run.has_stopped_all(liar), "{target:?}, {setting:?}");
+            let is_heard_by_all = setting.has_kings && !target.tag.from_king;
+            assert_eq!(run.has_shown(liar, Topic::ClaimOpening), is_heard_by_all, "{target:?}, {setting:?}");
+        }
+    }
 }
 
 /// A lone lane has no other gate than the told one, which has no product. With shards, what the first was told goes

@@ -192,4 +192,17 @@ proptest! {
         let outcomes = harness.run_shards(shards, |_, member| paired(member, &program));
         prop_assert!(outcomes.concat().iter().all(|rows| rows.as_ref() == Ok(&expected(&program))));
     }
+
+    /// From links on which every gate is worth a second trip, to those on which only gates that can wait are.
+    #[test]
+    fn in_flights(
+        program in prop::collection::vec(step(), 1..60),
+        (lanes, shards) in prop::sample::select(&[(1, 1), (4, 1), (2, 2), (1, 4)]),
+        power in 0..25usize,
+    ) {
+        let mut harness = Harness::new(lanes);
+        harness.tuning = Tuning { trip_bits: 1 << power, ..harness.tuning };
+        let outcomes = harness.run_shards(shards, |_, member| paired(member, &program));
+        prop_assert!(outcomes.concat().iter().all(|rows| rows.as_ref() == Ok(&expected(&program))));
+    }
 }

@@ -41,6 +41,9 @@ struct Args {
     /// Use the sizes of a committee whose members are far apart.
     #[arg(long)]
     far_apart: bool,
+    /// Send gates in flights, planned for links that carry so many bits during a trip.
+    #[arg(long, default_value_t = 0)]
+    trip_bits: usize,
     /// A folder for the states to start from, which otherwise are worked out each time.
     #[arg(long)]
     keep: Option<PathBuf>,
@@ -57,7 +60,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let job = job(args.firms);
     let run = resume(&job, start(&args, &job)?)?;
     let tuning = Tuning::for_lanes(args.lanes.unwrap_or(lanes_for(&job))).for_slots(job.slots());
-    args.member.join(me, if args.far_apart { tuning.far_apart() } else { tuning }, |member, bytes_sent| {
+    let tuning = if args.far_apart { tuning.far_apart() } else { tuning };
+    args.member.join(me, Tuning { trip_bits: args.trip_bits, ..tuning }, |member, bytes_sent| {
         measure(run, args.steps, member, bytes_sent)
     })
 }

@@ -14,7 +14,6 @@ use gridlock_mpc::Member;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
 use gridlock_platform::{clock, thread};
-use gridlock_protocol::WITNESSES;
 use gridlock_rules::run::{Complaint, RunFault, Timing};
 
 use crate::{
@@ -26,7 +25,7 @@ use crate::{
     member::{MemberContext, computing},
     own_seeds,
     pages::{Allowance, resident_bytes},
-    party::{committee_of, complaint_of, tuning_of_a_shard},
+    party::{Distance, committee_of, complaint_of, tuning_of_a_shard},
     reseal::{BookSeeds, Resealed},
     results,
     shards::{Leader, Order, with_shards},
@@ -70,9 +69,9 @@ fn lead<'a>(
     let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
     let keys = deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
-    let is_far_apart = agree(&mut control, cx.seems_far_apart())?;
-    let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
-    Order::Join { is_far_apart, seeds: keys.seeds.clone().into() }.give(&fabric);
+    let distance = Distance(agree_on_the_median(&mut control, cx.distance().0)?);
+    let tuning = tuning_of_a_shard(job, fabric.shards(), distance);
+    Order::Join { distance, seeds: keys.seeds.clone().into() }.give(&fabric);
     let transport = cx.middleware.transport(Arc::new(lanes));
     let mut member = Member::shard(
         cx.me,
@@ -115,17 +114,23 @@ fn lead<'a>(
     write(evaluator.seal_result(run, coins)?)
 }
 
-/// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
-/// vote is caught there, before honest members can go different ways.
+/// Whether three members are in favour.
 pub(crate) fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
-    let theirs = control.swap(ControlMessage::Preference.topic(), &[is_in_favour.into()])?;
-    let votes_for =
-        usize::from(is_in_favour) + theirs.iter().filter(|(_, is_in_favour)| is_in_favour[0] != 0).count();
-    let is_carried = votes_for >= WITNESSES;
-    let conclusions = control.swap(ControlMessage::Conclusion.topic(), &[is_carried.into()])?;
-    match conclusions.iter().find(|(_, conclusion)| conclusion[0] != u8::from(is_carried)) {
+    Ok(agree_on_the_median(control, is_in_favour.into())? != 0)
+}
+
+/// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
+/// vote is caught there, before honest members can go different ways. Two liars cannot take the median outside
+/// the honest votes.
+pub(crate) fn agree_on_the_median(control: &mut TlsChannel, vote: u8) -> Result<u8, Complaint> {
+    let theirs = control.swap(ControlMessage::Preference.topic(), &[vote])?;
+    let mut votes = Vec::from_iter(theirs.iter().map(|(_, vote)| vote[0]).chain([vote]));
+    votes.sort_unstable();
+    let median = votes[votes.len() / 2];
+    let conclusions = control.swap(ControlMessage::Conclusion.topic(), &[median])?;
+    match conclusions.iter().find(|(_, conclusion)| conclusion[0] != median) {
         Some((peer, _)) => Err(RunFault::CheckFailed.by(*peer)),
-        None => Ok(is_carried),
+        None => Ok(median),
     }
 }
 

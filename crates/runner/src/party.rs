@@ -1,19 +1,49 @@
 //! What each shard of a member needs to be a party to the computation: its committee, its tuning, and what its faults mean.
 
+use std::time::Duration;
+
 use gridlock_clearing::{Job, lanes_of_a_shard};
 use gridlock_mpc::{self as committee, Committee, Tuning};
 use gridlock_rules::run::{Complaint, RunFault, Servers};
+use serde::{Deserialize, Serialize};
+
+/// From this round trip on, a committee sends more to wait less.
+const FAR_APART: Duration = Duration::from_millis(8);
+
+/// How far apart members are, as a byte that they can vote on: zero if they are near, and otherwise twice the binary
+/// logarithm of the bits that each can send during a trip.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Distance(pub u8);
+
+impl Distance {
+    pub const NEAR: Self = Self(0);
+
+    pub fn of(round_trip: Duration, kilobytes_a_second: u32) -> Self {
+        let trip_bits = 8e3 * f64::from(kilobytes_a_second) * round_trip.as_secs_f64() / 2.0;
+        if round_trip < FAR_APART {
+            Self::NEAR
+        } else {
+            Self((2.0 * trip_bits.log2()).round().max(1.0) as u8)
+        }
+    }
+
+    /// All five must get the same, so it has no floating point.
+    fn trip_bits(self) -> Option<usize> {
+        let halves = self.0.min(2 * 28);
+        (halves > 0).then(|| (2 + usize::from(halves % 2)) << (halves / 2) >> 1)
+    }
+}
 
 /// No shard has more channels than this.
 pub(crate) fn tuning(job: &Job) -> Tuning {
-    tuning_of_a_shard(job, 1, false)
+    tuning_of_a_shard(job, 1, Distance::NEAR)
 }
 
-pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, is_far_apart: bool) -> Tuning {
+pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, distance: Distance) -> Tuning {
     let mut tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots() / shards);
     // A pass takes a worker in every shard, and two more trips, so more must be on their way. They get the spare channels.
     tuning.workers += Tuning::for_lanes(lanes_of_a_shard(job, 1)).channels() - tuning.channels();
-    if is_far_apart { tuning.far_apart() } else { tuning }
+    distance.trip_bits().map_or(tuning, |trip_bits| Tuning { trip_bits, ..tuning.far_apart() })
 }
 
 pub(crate) fn committee_of(members: Servers) -> Committee {
@@ -37,5 +67,21 @@ pub(crate) fn complaint_of(fault: &committee::Fault) -> Complaint {
             RunFault::CheckFailed.by(peer)
         }
         _ => RunFault::CheckFailed.by_someone(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_distance_keeps_the_bits_of_a_trip_to_within_a_third_and_any_vote_is_bounded() {
+        let trip_bits = |millis, rate| Distance::of(Duration::from_millis(millis), rate).trip_bits();
+        assert_eq!(trip_bits(7, 125_000), None);
+        for (millis, rate) in [(8, 8000), (30, 12_000), (20, 125_000), (200, 250_000)] {
+            let ratio = trip_bits(millis, rate).unwrap() as f64 / (4 * millis * u64::from(rate)) as f64;
+            assert!((0.75..1.33).contains(&ratio), "{ratio}");
+        }
+        assert_eq!([trip_bits(30, 0), Distance(u8::MAX).trip_bits()], [Some(1), Some(1 << 28)]);
     }
 }

@@ -235,6 +235,14 @@ fn three_members_carry_a_vote_and_one_who_splits_it_is_caught() {
 }
 
 #[test]
+fn two_members_cannot_take_the_median_outside_the_other_votes() {
+    let median = |votes: [u8; 5]| {
+        committee(|me, links, _| crate::compute::agree_on_the_median(&mut links.control, votes[me.index()]))
+    };
+    assert_eq!([[255, 41, 255, 40, 42], [0, 41, 0, 40, 42]].map(median), [[Ok(42); 5], [Ok(40); 5]]);
+}
+
+#[test]
 fn a_two_faced_dealer_is_caught_by_all() {
     let purpose = Purpose::Checkpoints(gridlock_protocol::RunId::FIRST);
     let outcomes = committee(|me, Links { control, .. }, _| {

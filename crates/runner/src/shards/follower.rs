@@ -22,7 +22,7 @@ use crate::{
     circuit::Start,
     links::{Heartbeats, Links, Meter, Plan, Port, TlsTransport},
     middleware::Middleware,
-    party::{committee_of, complaint_of, tuning_of_a_shard},
+    party::{Distance, committee_of, complaint_of, tuning_of_a_shard},
     shares,
     silences::NOISE,
 };
@@ -37,7 +37,7 @@ pub(super) fn run(site: &Arc<Site>, port: &Port, middleware: &dyn Middleware, sh
     let plan = Plan {
         attempt: Digest::of("gridlock v1 links of a shard", &(attempt, CIRCUIT, shard)),
         members,
-        channels: tuning_of_a_shard(job, placement.shards(), false).channels(),
+        channels: tuning_of_a_shard(job, placement.shards(), Distance::NEAR).channels(),
         least_rate,
         timeout: timeout * CONNECT_TIMEOUTS,
         is_wanted: &|| site.trouble().is_none(),
@@ -96,8 +96,8 @@ fn compute(
     let Assignment { attempt, members, job, .. } = &site.assignment;
     let fabric = site.fabric(shard);
     let local_fault = RunFault::Local.by(me);
-    let Ok(Order::Join { is_far_apart, seeds }) = Order::next(&fabric) else { return Err(local_fault) };
-    let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
+    let Ok(Order::Join { distance, seeds }) = Order::next(&fabric) else { return Err(local_fault) };
+    let tuning = tuning_of_a_shard(job, fabric.shards(), distance);
     thread::scope(|scope| {
         // Dropping it ends any check that is still running in this scope.
         let mut member =

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     circuit::{Circuit, Start},
     middleware::Middleware,
+    party::Distance,
 };
 
 /// What the first shard is about to do, in which the others have a part.
@@ -16,7 +17,7 @@ use crate::{
 pub(crate) enum Order {
     /// Agree on keys with the other members. The `seeds` are those of this attempt's checkpoints.
     Join {
-        is_far_apart: bool,
+        distance: Distance,
         #[serde(serialize_with = "gridlock_sharing::outgoing::for_worker")]
         seeds: Box<HeldSeeds>,
     },

@@ -10,6 +10,7 @@
 mod matrix;
 mod views;
 
+use gridlock_circuit::Way;
 use gridlock_mpc::Committee;
 use gridlock_sharing::Pair;
 
@@ -19,12 +20,14 @@ use crate::world::Kind;
 /// The samples span the image but for a chance of 2⁻⁴⁰, once there are this many more of them than its dimension.
 const SPARE_SAMPLES: usize = 40;
 
-const OPERATIONS: [Operation; 16] = [
+const OPERATIONS: [Operation; 18] = [
     Operation::Gates(Width::Narrow),
     Operation::Gates(Width::Wide),
     Operation::ToldGates(Width::Narrow),
     Operation::ToldGates(Width::Wide),
     Operation::ToldAndOpened,
+    Operation::Flights(Way::Direct),
+    Operation::Flights(Way::ThroughKings),
     Operation::CheckOfGates,
     Operation::Opening(Width::Narrow),
     Operation::Opening(Width::Wide),
@@ -123,7 +126,9 @@ fn returns_to_lanes_hide_the_secrets_in_every_committee_and_need_their_masks() {
 
 #[test]
 fn the_rank_shows_every_missing_mask() {
-    for operation in OPERATIONS.into_iter().filter(|it| matches!(it, Operation::Exchange { .. })) {
+    for operation in
+        OPERATIONS.into_iter().filter(|it| matches!(it, Operation::Exchange { .. } | Operation::Flights(_)))
+    {
         assert_is_found(operation, Kind::Mask);
         assert_is_found(operation, Kind::ZeroSharing);
     }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{
-    Abort, Backend, Column, ColumnBatch, Evaluated, FreshMask, Int, Leak, Opener, Span, Ways,
+    Abort, Backend, Column, ColumnBatch, Evaluated, FreshMask, Int, Leak, Opener, Span, Way, Ways,
 };
 use gridlock_kernels::planes::xor;
 use gridlock_mpc::{Committee, Member, PLANES, Topic, Tuning};
@@ -49,6 +49,8 @@ pub enum Operation {
     ToldGates(Width),
     /// The same, and the opening of the sum of a told gate's halves and its secret value.
     ToldAndOpened,
+    /// The layers of `ToldGates` as flights, all on their way at once.
+    Flights(Way),
     /// The reshares with which gates are checked. They are linear if the inputs' shares are zero.
     CheckOfGates,
     /// Gates, and the opening of `xy + z`, where the secret `z` is `xy`.
@@ -92,7 +94,9 @@ impl Experiment {
         let keyring = Keyring { coalition: self.coalition.members().into(), leak: self.leak, draw: keys };
         let messages = self.run(&keyring, secrets);
         match self.operation {
-            Operation::Gates(_) | Operation::ToldGates(_) => by_position(&messages, &[Topic::And]),
+            Operation::Gates(_) | Operation::ToldGates(_) | Operation::Flights(_) => {
+                by_position(&messages, &[Topic::And])
+            }
             Operation::CheckOfGates => {
                 last_words(&messages, &[Topic::BatchGram, Topic::MergeCrossTerm, Topic::ShrinkGram])
             }
@@ -125,6 +129,15 @@ impl Experiment {
         );
         assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
         let mut messages = std::mem::take(&mut *log.lock().unwrap());
+        // Two members may be sent the same fifth of a flight, in different places.
+        if let Operation::Flights(_) = self.operation {
+            let chunk =
+                |message: &Message, chunk: &[u8]| Message { payload: chunk.into(), ..message.clone() };
+            let chunks = messages
+                .iter()
+                .flat_map(|it| it.payload.chunks(8 * CHUNK_WORDS).map(|words| chunk(it, words)));
+            messages = chunks.collect();
+        }
         let place = |message: &Message| (message.channel, message.from, message.to, message.index);
         messages.sort_by_key(|message| (Reverse(message.payload.len()), place(message)));
         let mut longest = HashMap::new();
@@ -151,6 +164,7 @@ impl Experiment {
                 Width::Wide => wide,
                 Width::InPieces => Tuning { batch_words: WORDS - 1, ..wide },
             },
+            Operation::Flights(_) => Tuning { trip_bits: 1, ..narrow },
             Operation::CheckOfGates => Tuning { batch_words: 1, ..narrow },
             Operation::ToldAndOpened | Operation::RandomBits | Operation::Exchange { is_short: true, .. } => {
                 narrow
@@ -194,6 +208,11 @@ impl Experiment {
                 }
                 Ok(())
             }
+            Operation::Flights(way) => products_in_flights(
+                member,
+                &["a", "b", "c", "d"].map(|name| share(name, &secret(name, WORDS))),
+                way,
+            ),
             Operation::CheckOfGates => {
                 let zeros = Column::zeros(PLANES, 64 * WORDS);
                 let product = products(member, &zeros, &zeros)?;
@@ -291,6 +310,27 @@ fn told_products(member: &mut Member, [a, b, c, d]: &[Column; 4]) -> Result<Colu
         sums.push(sum);
     }
     Ok(sums.remove(0))
+}
+
+/// The gates of [`told_products`].
+fn products_in_flights(member: &mut Member, [a, b, c, d]: &[Column; 4], way: Way) -> Result<(), Abort> {
+    let mut ones = Column::zeros(PLANES, a.len());
+    ones.plane_mut(0).fill(u64::MAX);
+    for lane in member.lanes() {
+        let [(first, earlier), (second, _), (third, later)] =
+            [(); 3].map(|()| FreshMask::draw(lane, a.len()));
+        let layers: [&[&[_]]; 4] = [
+            &[&[(&earlier, &ones)]],
+            &[&[(a, b)], &[(c, d), (&earlier, &ones)], &[(&later, &ones)]],
+            &[&[(b, b)]],
+            &[&[(a, d)]],
+        ];
+        let (flights, masks) = (lane.flights().unwrap(), [vec![], vec![first, second], vec![third], vec![]]);
+        layers.into_iter().zip(masks).try_for_each(|(gates, masks)| flights.send(gates, masks, way))?;
+        layers.iter().filter(|_| way == Way::ThroughKings).try_for_each(|_| flights.answer())?;
+        layers.into_iter().try_for_each(|gates| flights.receive(gates).map(drop))?;
+    }
+    Ok(())
 }
 
 fn words<'a>(messages: &'a [Message], topics: &'a [Topic]) -> impl Iterator<Item = Vec<u64>> + 'a {
