@@ -23,9 +23,10 @@ const FLIGHTS_A_TRIP: u64 = 6;
 const MESSAGE_BITS: u64 = 10_000;
 /// A flight is not full before it has this many times that.
 const FEWEST_MESSAGES_WORTH: u64 = 16;
-/// No gate sends more to one member. A flight is full by then too, and a lane reads its oldest messages rather than
-/// leave twice as many unread. So a peer stays within what a channel may hold, even if one lane has all the rows.
+/// No flight sends more to one member, even if one lane has all the rows.
 const MOST_BITS_TO_A_PEER: u64 = 1 << 24;
+/// No lane leaves more unread of what one peer has sent up to the lane's own step. The peer may be ahead by as much again.
+pub const MOST_UNREAD_FLIGHT_BITS: u64 = 7 * MOST_BITS_TO_A_PEER / 2;
 
 /// The order, and the urgency of each step. There is none if a gate is too long for a flight.
 pub(crate) fn in_flights(gates: &Gates, sharding: Sharding, trip_bits: u64) -> Option<(Order, Vec<Urgency>)> {
@@ -242,6 +243,7 @@ impl<'a> Play<'a> {
             + MESSAGE_BITS;
         self.unread.push_back((number, to_a_peer));
         self.unread_bits += to_a_peer;
+        assert!(self.unread_bits <= MOST_UNREAD_FLIGHT_BITS, "members could all wait for room to send");
         let arrival =
             if flight.is_last_message { Arrival::Results(number) } else { Arrival::AtKings(number) };
         self.carry(bits + MESSAGE_BITS * self.chains.lanes, self.chains.trip, arrival);
@@ -271,5 +273,68 @@ impl<'a> Play<'a> {
     fn push(&mut self, step: Step, registers: Vec<u32>, chain: u64) {
         self.steps.push((step, registers));
         self.urgencies.push(chain);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRIP: u64 = 1 << 20;
+
+    /// The steps that send or read, for a chain of so many gates beside some `others` that nothing waits for.
+    fn steps(chain: usize, others: &[u32], trip_bits: u64) -> Option<Vec<(Step, Vec<u32>)>> {
+        let mut gates = Gates::default();
+        let input = gates.push(Operation::Known, 0, 0, []);
+        (0..chain).fold(input, |last, _| gates.push(Operation::Sum, 64, 0, [last, last]));
+        others.iter().for_each(|&size| _ = gates.push(Operation::Sum, size, 0, [input, input]));
+        let (order, _) = in_flights(&gates, Sharding { shards: 1, lanes: 1, trip_bits: None }, trip_bits)?;
+        Some(
+            order
+                .iter()
+                .filter(|(step, _)| *step != Step::Linear)
+                .map(|(step, it)| (step, it.into()))
+                .collect(),
+        )
+    }
+
+    #[test]
+    fn a_chain_takes_one_trip_a_gate_while_the_others_go_through_kings() {
+        let (direct, kings) = (Step::Send(Way::Direct), Step::Send(Way::ThroughKings));
+        let expected = [
+            (direct, vec![1]),
+            (kings, vec![5]),
+            (Step::Receive, vec![1]),
+            (direct, vec![2]),
+            (Step::Answer, vec![]),
+            (Step::Receive, vec![2]),
+            (direct, vec![3]),
+            (Step::Receive, vec![5]),
+            (Step::Receive, vec![3]),
+            (direct, vec![4]),
+            (Step::Receive, vec![4]),
+        ];
+        assert!(steps(4, &[100_000], TRIP).unwrap() == expected);
+    }
+
+    #[test]
+    fn however_long_a_trip_is_few_of_the_widest_gates_are_on_their_way() {
+        let widest = 5 * MOST_BITS_TO_A_PEER as u32;
+        assert!(steps(0, &[widest + 1], TRIP).is_none());
+        for (size, trip_bits) in
+            [widest, widest / 7, widest / 13].into_iter().flat_map(|it| [(it, 1), (it, 1 << 40)])
+        {
+            let mut unread = 0;
+            for (step, gates) in steps(3, &[size; 40], trip_bits).unwrap() {
+                let bits = gates.iter().filter(|&&gate| gate > 3).count() as u64 * u64::from(size);
+                match step {
+                    Step::Send(_) => unread += bits,
+                    Step::Receive => unread -= bits,
+                    _ => {}
+                }
+                assert!(unread / 5 <= MOST_UNREAD_FLIGHT_BITS);
+            }
+            assert_eq!(unread, 0);
+        }
     }
 }

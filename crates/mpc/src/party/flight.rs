@@ -5,13 +5,15 @@
 
 use std::ops::Range;
 
-use gridlock_circuit::Way;
+use gridlock_circuit::{MOST_UNREAD_FLIGHT_BITS, Way};
 use gridlock_kernels::planes::xor;
 use gridlock_sharing::Gf8;
 
 use super::Party;
 use crate::committee::{PartyIndex, Trio, add_weighted};
-use crate::{Committee, Fault, PLANES, Tag, Topic};
+use crate::{Committee, Fault, MAX_UNREAD_BYTES, PLANES, Tag, Topic};
+
+const _: () = assert!(2 * MOST_UNREAD_FLIGHT_BITS <= 8 * MAX_UNREAD_BYTES as u64);
 
 const PARTS: Tag = Tag { topic: Topic::And, from_king: false };
 const ANSWER: Tag = Tag { topic: Topic::And, from_king: true };
