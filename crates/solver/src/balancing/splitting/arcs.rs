@@ -2,12 +2,12 @@
 
 use gridlock_circuit::{Bits, Int};
 
-use crate::numbers::low;
+use crate::numbers::{log_by, low};
 
 /// In a table up to this long, a ripple's layers cost more than a shallow adder's gates.
 const SHORT_TABLE: usize = 1 << 21;
 
-/// Firms go by their ranks, which count from 1. An empty row has the rank 0 at both ends.
+/// Firms go by their ranks. That of the outside is all ones, and an empty row has the rank 0 at both ends.
 pub struct Arcs {
     /// Whether the arc leaves its owner, its other firm, and its owner with all bits flipped. In the order of this number
     /// the highest owners come first, and the empty rows last.
@@ -16,17 +16,42 @@ pub struct Arcs {
 }
 
 impl Arcs {
-    /// Arcs from one firm to another, or the reverse. The `size` must be zero just where a row `is_empty`.
+    /// Arcs from one firm to another, or the reverse. A row `is_empty` where its `size` is zero.
+    ///
+    /// An arc from a firm to itself is a closed circle. Its row becomes empty too, but keeps its size.
     pub fn between([one, other]: [&Int; 2], is_reversed: &Bits, size: Int, is_empty: &Bits) -> Self {
-        let one_owns = one.is_below(other);
+        let (one_owns, is_closed) = one.compare(other);
+        let is_open = !(is_empty | is_closed);
         let higher = Int::choose(&one_owns, other, one);
-        let [higher, owner] = [&higher, &one.xor(other).xor(&higher)].map(|rank| rank.when(&!is_empty));
+        let [higher, owner] = [&higher, &one.xor(other).xor(&higher)].map(|rank| rank.when(&is_open));
         let flipped = owner.complement().low_bits(higher.bits().len());
         Self { ends: Int::unsigned(&[&[one_owns ^ is_reversed], higher.bits(), &flipped].concat()), size }
     }
 
     pub fn leaves(&self) -> Bits {
         self.ends.bit(0)
+    }
+
+    /// The keys of a sort, and the other columns. A light round needs only about how far the other firm is from the top.
+    pub fn columns(&self, is_light: bool) -> [Vec<Bits>; 2] {
+        if !is_light {
+            return [self.ends.bits().to_vec(), self.size.bits().to_vec()];
+        }
+        let (unsorted, owner) = self.ends.bits().split_at(1 + self.rank_bits());
+        let from_top = low(&self.other().complement(), self.rank_bits());
+        let roughly = &log_by(&from_top, &from_top.prompt_thermometer()) >> 1;
+        let roughly = Vec::from_iter(roughly.bits().iter().map(|bit| !bit));
+        [[&roughly, owner].concat(), [unsorted, self.size.bits()].concat()]
+    }
+
+    /// Undoes [`Arcs::columns`].
+    pub fn from_columns([keys, others]: [Int; 2], is_light: bool, size_bits: usize) -> Self {
+        if !is_light {
+            return Self { ends: keys, size: others };
+        }
+        let (unsorted, size) = others.bits().split_at(others.bits().len() - size_bits);
+        let owner = &keys.bits()[keys.bits().len() - (unsorted.len() - 1)..];
+        Self { ends: Int::unsigned(&[unsorted, owner].concat()), size: Int::unsigned(size) }
     }
 
     fn firms(&self) -> Int {

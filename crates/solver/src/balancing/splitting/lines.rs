@@ -3,10 +3,18 @@
 use gridlock_circuit::{BLOCK_LEN, Bits, Blocks, Int, Terms};
 
 use super::arcs::{Arcs, difference};
-use super::netting::Netted;
-use crate::numbers::{complemented_when, low};
+use crate::numbers::low;
 
-const PLACE_BITS: usize = BLOCK_LEN.ilog2() as usize;
+pub const PLACE_BITS: usize = BLOCK_LEN.ilog2() as usize;
+
+/// What each row adds to its line.
+pub struct Lengths {
+    pub terms: Terms,
+    /// Whether its arc leaves the owner.
+    pub leaves: Bits,
+    /// Whether it has none, though its owner is a real firm.
+    pub is_empty: Bits,
+}
 
 /// Names the line of each arc: whether it is its owner's shorter one, and where that owner's arcs begin in the block.
 pub fn names(blocks: &Blocks, owners_firsts: &Bits, is_shorter: &Bits) -> Int {
@@ -15,25 +23,19 @@ pub fn names(blocks: &Blocks, owners_firsts: &Bits, is_shorter: &Bits) -> Int {
 }
 
 /// The low bits of what [`lay`] returns.
-pub fn key_bits(size_bits: usize) -> usize {
-    1 + size_bits + PLACE_BITS
+pub fn key_bits(line_bits: usize) -> usize {
+    1 + line_bits + PLACE_BITS
 }
 
-/// Lays the netted arcs end to end. The shorter lines must have been folded to the back of each block.
+/// Lays the arcs end to end. The shorter lines must have been folded to the back of each block.
 ///
 /// Returns each arc's key: whether it is empty, where it ends on its line, and where its owner's arcs began. Those rise and
 /// then fall in each block. Above the key is whether the arc leaves its owner, and its `other` firm.
-pub fn lay(blocks: &Blocks, netted: &Netted, names: &Int, other: &Int) -> Int {
-    let Netted { sum, is_first, leaves, .. } = netted;
-    let is_last = blocks.runs(is_first).lasts;
-    let size = low(&complemented_when(sum, leaves), sum.bits().len() - 1).when(&is_last);
-    let is_shorter = names.bit(0);
-    let end = blocks.runs_of(names).sums_either_way(&Terms::new(&size, &(leaves & &is_last)), &is_shorter);
+pub fn lay(blocks: &Blocks, lengths: Lengths, names: &Int, other: &Int) -> Int {
+    let Lengths { terms, leaves, is_empty } = lengths;
+    let end = blocks.runs_of(names).sums_either_way(&terms, &names.bit(0));
     // An empty arc must come after the one that ends at the same point, or it would take that one's piece.
-    let is_empty = !(is_last & sum.is_nonzero());
-    Int::unsigned(
-        &[&[is_empty], end.bits(), (names >> 1).bits(), std::slice::from_ref(leaves), other.bits()].concat(),
-    )
+    Int::unsigned(&[&[is_empty], end.bits(), (names >> 1).bits(), &[leaves], other.bits()].concat())
 }
 
 /// Cuts both lines wherever an arc ends. The merge has left each `owner` the rows that it had before the fold.
@@ -45,11 +47,12 @@ pub fn cut(
     merged: &Int,
     owner: &Int,
     owners_firsts: &Bits,
-    size_bits: usize,
+    [size_bits, line_bits]: [usize; 2],
 ) -> (Arcs, Int) {
+    // No piece is longer than an arc, so the high bits of the ends have done their work.
     let end = low(&(merged >> 1), size_bits);
     let (leaves, rest) =
-        merged.bits()[key_bits(size_bits)..].split_first().expect("a row has more than its key");
+        merged.bits()[key_bits(line_bits)..].split_first().expect("a row has more than its key");
     let (other, ways_back) = rest.split_at(owner.bits().len());
     let other = Int::unsigned(other);
 
@@ -67,7 +70,7 @@ pub fn cut(
     (Arcs::between([&other, &far_end], leaves, difference(&end, &start), &is_empty), record)
 }
 
-/// Takes what is `dropped` of the pieces back to the netted arcs, as they were laid.
+/// Takes what is `dropped` of the pieces back to the arcs, as they were laid.
 pub fn undo(blocks: &Blocks, record: &Int, dropped: &Int) -> Int {
     let [begins_stretch, turns] = [0, 1].map(|i| record.bit(i));
     // An arc has its own piece, and those of the stretch before it.

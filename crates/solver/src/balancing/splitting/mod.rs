@@ -16,7 +16,10 @@
 //! lowest owners are dropped. Only the sort sees the whole table. All else stays within blocks of 512 rows, and an owner has
 //! two lines in each block that it is in.
 //!
-//! Each firm's imbalance is an arc too, to or from an imaginary firm of the highest rank, the *outside*. Without it, a firm
+//! In the first rounds the table could not shrink anyway, so those are *light*: they net nothing. Then no arc outgrows an
+//! account, and the sort needs only a rough order of the other ends. The first netting makes up for them.
+//!
+//! From then on each firm's imbalance is an arc too, to or from an imaginary firm of the highest rank, the *outside*. Without it, a firm
 //! that does not balance would keep its rows for ever. Whatever passes through the outside is dropped.
 //!
 //! What is lost is the arcs that do not fit, the circles that have not closed in time, and for each cent of imbalance a path from a
@@ -48,6 +51,9 @@ use crate::numbers::low;
 const MOST_SIZE_BITS: usize = 52;
 
 const RANK: Key<Vector> = Key::new("splitting: ranks");
+/// The ends and the sizes of the outside's arcs, until the light rounds are over.
+const IMBALANCES: [Key<Vector>; 2] =
+    [Key::new("splitting: unbalanced firms"), Key::new("splitting: imbalances")];
 /// What each payable carries beyond its share.
 const BEYOND: Key<Vector> = Key::new("splitting: beyond the shares");
 
@@ -83,8 +89,8 @@ impl Splitting<'_, '_, '_> {
         let size = self.within_shares(flow)?;
         let beyond = (flow - &size).assume_range(flow.range());
         let surplus = graph.imbalance(&graph.copy_to_reverse_arcs(self.machine, &size)?);
-        let outside = Int::constant(&graph.firms, self.outside());
-        let rank = low(&self.state.take(RANK, &graph.firms), outside.bits().len());
+        let rank = self.state.take(RANK, &graph.firms);
+        let outside = Int::constant(&graph.firms, *rank.range().end());
 
         let ends = [graph.accounts(Payable).spread(&rank), graph.of_creditors(self.machine, &rank)?];
         let is_empty = !size.is_nonzero();
@@ -92,17 +98,26 @@ impl Splitting<'_, '_, '_> {
         let size = low(&surplus.abs(), self.size_bits());
         let imbalances =
             Arcs::between([&outside, &rank], &surplus.is_negative(), size, &!surplus.is_nonzero());
-
-        let [debts, imbalances] =
-            [debts, imbalances].map(|arcs| [arcs.size.bits(), arcs.ends.bits()].concat());
-        self.machine.evaluate(&[&debts, &imbalances, beyond.bits()].concat())?;
-        let span = Span::even(self.machine.lanes(), self.arcs());
-        let debts = self.machine.regroup(&debts, 0, &span)?;
-        let imbalances = self.machine.regroup(&imbalances, -(flow.span().len() as isize), &span)?;
-        let table = Int::unsigned(&debts).xor(&Int::unsigned(&imbalances));
-        let [size, ends] = [low(&table, self.size_bits()), &table >> self.size_bits()];
-        self.state.put(self.machine, &[ENDS.with(&ends), SIZE.with(&size), BEYOND.with(&beyond)])?;
+        let parts = [
+            ENDS.with(&debts.ends),
+            SIZE.with(&debts.size),
+            IMBALANCES[0].with(&imbalances.ends),
+            IMBALANCES[1].with(&imbalances.size),
+            BEYOND.with(&beyond),
+        ];
+        self.state.put(self.machine, &parts)?;
         Ok(SplitStage::FIRST)
+    }
+
+    /// The arcs of the light rounds, and after them those of the outside.
+    fn with_imbalances(&mut self, debts: Arcs) -> Result<Arcs, Abort> {
+        let [ends, size] = IMBALANCES.map(|key| self.state.take(key, &self.graph.firms));
+        let debts_size = low(&debts.size.when(&debts.other().is_nonzero()), self.size_bits());
+        let (span, payables) = (Span::even(self.machine.lanes(), self.arcs()), self.payables() as isize);
+        let front = self.machine.regroup(&[debts_size.bits(), debts.ends.bits()].concat(), 0, &span)?;
+        let back = self.machine.regroup(&[size.bits(), ends.bits()].concat(), -payables, &span)?;
+        let table = Int::unsigned(&front).xor(&Int::unsigned(&back));
+        Ok(Arcs { size: low(&table, self.size_bits()), ends: &table >> self.size_bits() })
     }
 
     fn within_shares(&mut self, flow: &Int) -> Result<Int, Abort> {
@@ -114,7 +129,7 @@ impl Splitting<'_, '_, '_> {
             Some(high) => shares[Payable].bit(i) & creditors.bit(high),
             None => Bits::constant(flow.span(), true),
         });
-        Ok(low(&flow.min(&share), self.size_bits()))
+        Ok(low(&flow.min(&share), self.account_bits()))
     }
 
     /// Does one step and returns the next. After the last comes [`Splitting::take_dropped`].
@@ -129,14 +144,23 @@ impl Splitting<'_, '_, '_> {
         dropped + beyond
     }
 
-    /// The rank of the outside.
-    fn outside(&self) -> i128 {
-        self.graph.firms.len() as i128 + 1
+    fn payables(&self) -> usize {
+        self.graph.accounts(Payable).inner().len()
     }
 
-    /// The rows of the first table. No round makes more arcs than it is given.
+    /// The most rows that a table needs. No round makes more arcs than it is given.
     fn arcs(&self) -> usize {
-        self.graph.accounts(Payable).inner().len() + self.graph.firms.len()
+        self.payables() + self.graph.firms.len()
+    }
+
+    /// The first netting is the last that comes before the table shrinks.
+    fn light_rounds(&self) -> usize {
+        self.rows.iter().position(|&rows| rows < self.arcs()).unwrap_or(0).saturating_sub(1)
+    }
+
+    /// The bits of an arc that has never been netted.
+    fn account_bits(&self) -> usize {
+        self.graph.capacity(Payable).bits().len().min(MOST_SIZE_BITS)
     }
 
     /// No round adds to what enters a firm, or to what leaves it. So no line ever needs more bits.

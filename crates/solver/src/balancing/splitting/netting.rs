@@ -3,13 +3,14 @@
 use gridlock_circuit::{Bits, Blocks, Int, Terms};
 
 use super::arcs::{Arcs, difference};
+use super::lines::Lengths;
 use crate::numbers::{complemented_when, low, wrapped};
 
 /// The sorted arcs. The last between two firms stands for all.
 pub struct Netted {
     /// What this arc and the earlier ones between its two firms bring to their owner, less what they take from it.
     pub sum: Int,
-    pub is_first: Bits,
+    is_first: Bits,
     /// Whether all those between the two take more than they bring.
     pub leaves: Bits,
     /// Whether this arc leads the other way.
@@ -26,18 +27,27 @@ pub struct Owners {
     pub lose: Bits,
 }
 
-pub fn net(blocks: &Blocks, arcs: &Arcs, outside: i128) -> (Netted, Owners) {
-    let is_new = |firm: Int| Bits::differ(firm.bits(), blocks.before(&firm).bits());
-    let by_owner = blocks.runs(&is_new(arcs.owner()));
-    let parallel = blocks.runs(&(&by_owner.firsts | is_new(arcs.other())));
-    let terms = Terms::new(&complemented_when(&arcs.size, &arcs.leaves()), &arcs.leaves());
-    let sum = parallel.sums(&terms);
+impl Owners {
+    /// The `terms` are the arcs' [`brought`].
+    pub fn new(blocks: &Blocks, arcs: &Arcs, terms: &Terms) -> Self {
+        let runs = blocks.runs_of(&arcs.owner());
+        Self { lose: runs.last(&Int::from(&runs.sums(terms).is_negative())).bit(0), firsts: runs.firsts }
+    }
+}
+
+/// What each arc brings to its owner, for sums along lines of so many bits.
+pub fn brought(arcs: &Arcs, line_bits: usize) -> Terms {
+    Terms::new(&complemented_when(&low(&arcs.size, line_bits), &arcs.leaves()), &arcs.leaves())
+}
+
+pub fn net(blocks: &Blocks, arcs: &Arcs, owners: &Owners, terms: &Terms) -> Netted {
+    let other = arcs.other();
+    let parallel = blocks.runs(&(&owners.firsts | Bits::differ(other.bits(), blocks.before(&other).bits())));
+    let sum = parallel.sums(terms);
     let leaves = parallel.last(&Int::from(&sum.is_negative())).bit(0);
-    let lose = by_owner.last(&Int::from(&by_owner.sums(&terms).is_negative())).bit(0);
     let is_against = arcs.leaves() ^ &leaves;
-    let is_inside = arcs.other().xor(&Int::constant(blocks.span(), outside)).is_nonzero();
-    let netted = Netted { sum, is_first: parallel.firsts, leaves, is_against, is_inside };
-    (netted, Owners { firsts: by_owner.firsts, lose })
+    let is_inside = low(&other.complement(), other.bits().len()).is_nonzero();
+    Netted { sum, is_first: parallel.firsts, leaves, is_against, is_inside }
 }
 
 impl Netted {
@@ -50,6 +60,15 @@ impl Netted {
         let (flags, sum) = packed.bits().split_first_chunk().expect("it has its flags");
         let [is_first, leaves, is_against, is_inside] = flags.clone();
         Self { sum: wrapped(&Int::unsigned(sum), sum.len()), is_first, leaves, is_against, is_inside }
+    }
+
+    /// The last of those between two firms has their sum, and the others nothing.
+    pub fn lengths(&self, blocks: &Blocks) -> Lengths {
+        let Self { sum, is_first, leaves, .. } = self;
+        let is_last = blocks.runs(is_first).lasts;
+        let size = low(&complemented_when(sum, leaves), sum.bits().len() - 1).when(&is_last);
+        let terms = Terms::new(&size, &(leaves & &is_last));
+        Lengths { terms, leaves: leaves.clone(), is_empty: !(is_last & sum.is_nonzero()) }
     }
 
     /// Shares out what is `dropped` of each netted arc.

@@ -13,7 +13,7 @@ const CLASSES_A_DOUBLING: [u32; 2] = [1, 5];
 /// It rises by 2 to this power for each trailing zero of its place.
 const ZEROS_SHIFT: usize = 2;
 
-/// Counts from 1. `books` has each firm's accounts, and `place` should count along any chain of firms.
+/// No rank is 0, and the highest is one short of all ones. `books` has each firm's accounts, and `place` should count along any chain of firms.
 pub fn of(machine: &mut Oblivious, books: &[usize], place: &Int, coins: Coins) -> Result<Int, Abort> {
     let graph = machine.graph();
     let firms = &graph.firms;
@@ -33,7 +33,10 @@ pub fn of(machine: &mut Oblivious, books: &[usize], place: &Int, coins: Coins) -
     )?;
     (0..Sort::levels(graph, firms.len())).try_for_each(|_| Sort::advance(machine))?;
     Sort::finish(machine, Order(0), firms)?;
-    Order(0).undo(machine, Int::positions(firms).plus(1).bits(), firms)
+    let lowest = (firms.len() + 2).next_power_of_two() - 1 - firms.len();
+    let in_order =
+        Int::positions(firms).plus(lowest as i128).low_bits((lowest + firms.len()).ilog2() as usize + 1);
+    Order(0).undo(machine, &in_order, firms)
 }
 
 /// The logarithm to base 2, in so many parts of a bit.

@@ -1,12 +1,14 @@
 //! The tasks of a round, and what they leave for each other. A step does as many as keep it short.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use gridlock_circuit::{Abort, Blocks, Int, Key, Span, Vector};
+use gridlock_circuit::{Abort, BLOCK_LEN, Bits, Blocks, Int, Key, Span, Terms, Vector};
 use gridlock_graph::{Order, Sort};
 
 use super::arcs::Arcs;
-use super::netting::{self, Netted};
+use super::lines::Lengths;
+use super::netting::{self, Netted, Owners};
 use super::stage::{SplitStage, Task};
 use super::{Splitting, lines, merge};
 use crate::numbers::low;
@@ -26,7 +28,8 @@ const OTHER: Key<Vector> = Key::new("splitting: other firms");
 const LINE: Key<Vector> = Key::new("splitting: lines");
 /// See [`lines::lay`].
 const LAID: Key<Vector> = Key::new("splitting: laid arcs");
-/// These two are numbered by round, for the way back: [`Netted::packed`], and the record of [`lines::cut`].
+/// These two are numbered by round, for the way back: [`Netted::packed`], and the record of [`lines::cut`]. A light round has
+/// only each arc's direction and size for the first, until they are laid.
 const NETTED: Key<Vector> = Key::new("splitting: netting");
 const PIECES: Key<Vector> = Key::new("splitting: pieces");
 
@@ -34,6 +37,7 @@ const PIECES: Key<Vector> = Key::new("splitting: pieces");
 pub struct Round<'r, 's, 'a, 'b> {
     splitting: &'r mut Splitting<'s, 'a, 'b>,
     number: usize,
+    is_light: bool,
     blocks: Blocks,
     /// What goes into the state when the step ends. Till then the gates of several tasks can share their layers.
     unstored: BTreeMap<String, (Key<Vector>, Int)>,
@@ -41,13 +45,15 @@ pub struct Round<'r, 's, 'a, 'b> {
 
 impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     pub fn new(splitting: &'r mut Splitting<'s, 'a, 'b>, number: usize) -> Self {
-        let blocks = Blocks::new(splitting.machine.lanes(), splitting.rows[number]);
-        Self { splitting, number, blocks, unstored: BTreeMap::new() }
+        let is_light = number < splitting.light_rounds();
+        let rows = if is_light { splitting.payables() } else { splitting.rows[number] };
+        let blocks = Blocks::new(splitting.machine.lanes(), rows);
+        Self { splitting, number, is_light, blocks, unstored: BTreeMap::new() }
     }
 
     /// Begins with this task, and returns the next stage, if there is one.
     pub fn step(mut self, mut task: Task) -> Result<Option<SplitStage>, Abort> {
-        let rows = self.unsorted_span().len();
+        let rows = self.unsorted_rows(self.number);
         let mut gates_left = STEP_GATES;
         let next = loop {
             gates_left = gates_left.saturating_sub(task.gates(rows));
@@ -93,24 +99,40 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn shuffle(&mut self) -> Result<Task, Abort> {
-        let span = self.unsorted_span();
-        let Splitting { machine, state, graph, .. } = self.splitting;
-        let [ends, size] = [ENDS, SIZE].map(|key| state.take(key, &span));
-        Sort::begin(machine, ends.bits(), size.bits(), self.blocks.span().len())?;
-        Ok(Task::Compare(Sort::levels(graph, span.len())))
+        let span = self.received_span();
+        let [ends, size] = [ENDS, SIZE].map(|key| self.splitting.state.take(key, &span));
+        let mut arcs = Arcs { ends, size };
+        if self.number == self.splitting.light_rounds() {
+            arcs = self.splitting.with_imbalances(arcs)?;
+        }
+        let [keys, others] = arcs.columns(self.is_light);
+        Sort::begin(self.splitting.machine, &keys, &others, self.blocks.span().len())?;
+        Ok(Task::Compare(Sort::levels(self.splitting.graph, arcs.size.span().len())))
     }
 
     /// The last round drops all that does not cancel.
     fn net(&mut self) -> Result<Task, Abort> {
-        let [ends, size] = Sort::finish(self.splitting.machine, Order(self.number), self.blocks.span())?;
-        let arcs = Arcs { ends, size };
-        let (netted, owners) = netting::net(&self.blocks, &arcs, self.splitting.outside());
-        self.put(NETTED.numbered(self.number), netted.packed());
-        if self.number + 1 == self.splitting.rows.len() {
-            self.put(DROPPED, low(&netted.sum.abs(), self.splitting.size_bits()));
-            return Ok(Task::Unnet);
+        let [size_bits, line_bits] = self.widths();
+        let columns = Sort::finish(self.splitting.machine, Order(self.number), self.blocks.span())?;
+        let arcs = Arcs::from_columns(columns, self.is_light, size_bits);
+        let terms = netting::brought(&arcs, line_bits);
+        let owners = Owners::new(&self.blocks, &arcs, &terms);
+        let mut leaves = arcs.leaves();
+        if self.is_light {
+            self.put(
+                NETTED.numbered(self.number),
+                Int::unsigned(&[&[leaves.clone()], arcs.size.bits()].concat()),
+            );
+        } else {
+            let netted = netting::net(&self.blocks, &arcs, &owners, &terms);
+            self.put(NETTED.numbered(self.number), netted.packed());
+            if self.number + 1 == self.splitting.rows.len() {
+                self.put(DROPPED, low(&netted.sum.abs(), size_bits));
+                return Ok(Task::Unnet);
+            }
+            leaves = netted.leaves;
         }
-        self.put(LINE, lines::names(&self.blocks, &owners.firsts, &(netted.leaves ^ owners.lose)));
+        self.put(LINE, lines::names(&self.blocks, &owners.firsts, &(leaves ^ owners.lose)));
         self.put(OWNER, arcs.owner());
         self.put(OWNERS_FIRSTS, Int::from(&owners.firsts));
         self.put(OTHER, arcs.other());
@@ -132,38 +154,51 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn lay(&mut self) -> Task {
-        let netted = Netted::unpack(&self.get(NETTED.numbered(self.number)));
+        let lengths = if self.is_light {
+            let arcs = self.take(NETTED.numbered(self.number));
+            let [_, line_bits] = self.widths();
+            let never = Bits::constant(arcs.span(), false);
+            let terms = Terms::new(&low(&(&arcs >> 1), line_bits), &never);
+            Lengths { terms, leaves: arcs.bit(0), is_empty: never }
+        } else {
+            Netted::unpack(&self.get(NETTED.numbered(self.number))).lengths(&self.blocks)
+        };
         let [names, other] = [LINE, OTHER].map(|key| self.take(key));
-        self.put(LAID, lines::lay(&self.blocks, &netted, &names, &other));
+        self.put(LAID, lines::lay(&self.blocks, lengths, &names, &other));
         Task::Merge(merge::STAGES)
     }
 
     fn merge(&mut self) {
         let laid = self.take(LAID);
-        self.put(LAID, merge::stage(&self.blocks, &laid, lines::key_bits(self.splitting.size_bits())));
+        let [_, line_bits] = self.widths();
+        self.put(LAID, merge::stage(&self.blocks, &laid, lines::key_bits(line_bits)));
     }
 
     fn cut(&mut self) {
         let [merged, owner, firsts] = [LAID, OWNER, OWNERS_FIRSTS].map(|key| self.take(key));
-        let (arcs, record) =
-            lines::cut(&self.blocks, &merged, &owner, &firsts.bit(0), self.splitting.size_bits());
+        let (arcs, record) = lines::cut(&self.blocks, &merged, &owner, &firsts.bit(0), self.widths());
         self.put(ENDS, arcs.ends);
         self.put(SIZE, arcs.size);
         self.put(PIECES.numbered(self.number), record);
-        let rows = self.blocks.span().len().min(self.splitting.arcs());
+        let rows = self.unsorted_rows(self.number + 1);
         self.splitting.machine.expect_routes(1, rows);
     }
 
     fn uncut(&mut self) -> Task {
         let [record, dropped] = [PIECES.numbered(self.number), DROPPED].map(|key| self.take(key));
-        self.put(DROPPED, lines::undo(&self.blocks, &record, &dropped));
-        Task::Unnet
+        let [size_bits, _] = self.widths();
+        self.put(DROPPED, lines::undo(&self.blocks, &record, &low(&dropped, size_bits)));
+        if self.is_light { self.expect_unsort() } else { Task::Unnet }
     }
 
     fn unnet(&mut self) -> Task {
         let [netted, dropped] = [NETTED.numbered(self.number), DROPPED].map(|key| self.take(key));
         self.put(DROPPED, Netted::unpack(&netted).undo(&self.blocks, &dropped));
-        let rows = self.unsorted_span().len().max(self.blocks.span().len());
+        self.expect_unsort()
+    }
+
+    fn expect_unsort(&mut self) -> Task {
+        let rows = self.unsorted_rows(self.number).max(self.blocks.span().len());
         self.splitting.machine.expect_routes(1, rows);
         Task::Unsort
     }
@@ -171,18 +206,40 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     /// An arc that the sort cut off is dropped whole.
     fn unsort(&mut self) -> Result<(), Abort> {
         let dropped = self.take(DROPPED);
-        let span = self.unsorted_span();
+        let span = self.received_span();
         let dropped = Order(self.number).undo(self.splitting.machine, dropped.bits(), &span)?;
         self.put(DROPPED, dropped);
         Ok(())
     }
 
-    /// The table with which the round begins. What a last block has beyond the first table stays empty, and is left out.
-    fn unsorted_span(&self) -> Span {
+    /// The bits of an arc's size, and those of a line.
+    fn widths(&self) -> [usize; 2] {
+        let of_an_account = self.splitting.account_bits();
+        match self.is_light {
+            true => [of_an_account, of_an_account + lines::PLACE_BITS],
+            false => [self.splitting.size_bits(); 2],
+        }
+    }
+
+    /// The table that the round before has left. What a last block has beyond all arcs stays empty, and is left out.
+    fn received_span(&self) -> Span {
         let Splitting { machine, rows, .. } = &*self.splitting;
-        let arcs = self.splitting.arcs();
-        let blocks = self.number.checked_sub(1).map(|last| Blocks::span_for(machine.lanes(), rows[last]));
-        blocks.filter(|span| span.len() <= arcs).unwrap_or_else(|| Span::even(machine.lanes(), arcs))
+        if self.number <= self.splitting.light_rounds() {
+            return Span::even(machine.lanes(), self.splitting.payables());
+        }
+        let (blocks, arcs) =
+            (Blocks::span_for(machine.lanes(), rows[self.number - 1]), self.splitting.arcs());
+        if blocks.len() <= arcs { blocks } else { Span::even(machine.lanes(), arcs) }
+    }
+
+    /// The rows that a round sorts.
+    fn unsorted_rows(&self, number: usize) -> usize {
+        let splitting = &*self.splitting;
+        match number.cmp(&splitting.light_rounds()) {
+            Ordering::Less => splitting.payables(),
+            Ordering::Equal => splitting.arcs(),
+            Ordering::Greater => splitting.rows[number - 1].next_multiple_of(BLOCK_LEN).min(splitting.arcs()),
+        }
     }
 
     fn put(&mut self, key: Key<Vector>, value: Int) {
