@@ -1,19 +1,14 @@
 //! Secret runs within short public blocks. No block is in two lanes, so nothing here crosses one.
 //!
-//! A choice among eight is one sum of products, so the trees over a block have only three levels.
+//! A choice among eight is one sum of products, so a block's length is a power of eight, and the trees over it have as few levels.
 
 use std::ops::RangeInclusive;
 
 use crate::{Bits, Column, Int, Selection, Shift, Span};
 
-/// The positions of a block.
-pub const BLOCK_LEN: usize = 8usize.pow(LEVELS);
-const LEVELS: u32 = 3;
 /// In vectors up to this long, sums are cut into [`DIGITS`] that ripple side by side. That takes twice the gates.
 const SHORT: usize = 1 << 19;
 const DIGITS: usize = 4;
-/// With their carries, a block of the largest digits adds up to a power of two.
-const GROWTH_BITS: usize = BLOCK_LEN.ilog2() as usize + 1;
 
 /// A vector of whole blocks.
 pub struct Blocks {
@@ -27,7 +22,7 @@ pub struct Octets([Selection; 8]);
 
 impl Octets {
     fn of(span: &Span) -> Self {
-        Self(std::array::from_fn(|place| periodic(span, |i| i % 8 == place)))
+        Self(std::array::from_fn(|place| periodic(span, 8, |i| i == place)))
     }
 
     /// Gives each octet's number to all its positions. This is free.
@@ -42,21 +37,23 @@ impl Octets {
 }
 
 impl Blocks {
-    /// The fewest blocks that hold `len` positions, spread evenly over the lanes.
-    pub fn span_for(lanes: usize, len: usize) -> Span {
-        let blocks = len.div_ceil(BLOCK_LEN);
-        Span::new((0..lanes).map(|lane| BLOCK_LEN * (blocks / lanes + usize::from(lane < blocks % lanes))))
+    /// The fewest blocks of `block_len` that hold `len` positions, spread evenly over the lanes.
+    pub fn span_for(lanes: usize, len: usize, block_len: usize) -> Span {
+        let blocks = len.div_ceil(block_len);
+        Span::new((0..lanes).map(|lane| block_len * (blocks / lanes + usize::from(lane < blocks % lanes))))
     }
 
-    /// The blocks of [`Blocks::span_for`].
-    pub fn new(lanes: usize, len: usize) -> Self {
-        let span = &Self::span_for(lanes, len);
+    /// The blocks of [`Blocks::span_for`]. Their length must be a power of eight.
+    pub fn new(lanes: usize, len: usize, block_len: usize) -> Self {
+        let height = block_len.ilog(8);
+        assert!(height > 0 && block_len == 8usize.pow(height), "no block has {block_len} positions");
+        let span = &Self::span_for(lanes, len, block_len);
         let mut levels = vec![Octets::of(span)];
-        for below in 0..LEVELS as usize - 1 {
+        for below in 0..height as usize - 1 {
             levels.push(Octets::of(levels[below].0[0].chosen()));
         }
-        let early = periodic(span, |i| i < BLOCK_LEN - 1);
-        let late = periodic(span, |i| i > 0);
+        let early = periodic(span, block_len, |i| i < block_len - 1);
+        let late = periodic(span, block_len, |i| i > 0);
         Self { levels, next: Shift { early, late } }
     }
 
@@ -65,9 +62,14 @@ impl Blocks {
         self.next.early.whole()
     }
 
+    /// The bits of a position's place in its block.
+    pub fn place_bits(&self) -> usize {
+        3 * self.levels.len()
+    }
+
     /// The positions for which `keep(place in its block)` holds.
     pub fn select(&self, keep: impl Fn(usize) -> bool) -> Selection {
-        periodic(self.span(), keep)
+        periodic(self.span(), 1 << self.place_bits(), keep)
     }
 
     /// The positions by eights.
@@ -103,9 +105,9 @@ impl Blocks {
     }
 }
 
-/// Repeats the choice among a block's places all along each lane.
-fn periodic(span: &Span, keep: impl Fn(usize) -> bool) -> Selection {
-    let block: Column = (0..BLOCK_LEN).map(keep).collect();
+/// Repeats a choice among so many places, a power of two, all along each lane.
+fn periodic(span: &Span, period: usize, keep: impl Fn(usize) -> bool) -> Selection {
+    let block: Column = (0..period.max(64)).map(|i| keep(i % period)).collect();
     let lane = |&len: &usize| {
         Column::from_words(1, len, block.words().iter().copied().cycle().take(len.div_ceil(64)).collect())
     };
@@ -160,15 +162,17 @@ pub struct Terms {
 
 impl Terms {
     /// Each term is a value plus a carry.
-    pub fn new(values: &Int, carries: &Bits) -> Self {
+    pub fn new(blocks: &Blocks, values: &Int, carries: &Bits) -> Self {
+        // With their carries, a block of the largest digits adds up to a power of two.
+        let growth_bits = blocks.place_bits() + 1;
         let range = values.range();
         let digit_bits = values.bits().len().div_ceil(DIGITS);
-        if values.span().len() > SHORT || digit_bits < GROWTH_BITS {
+        if values.span().len() > SHORT || digit_bits < growth_bits {
             return Self { range, digit_bits, digits: vec![running_sums(values.bits(), carries.clone())] };
         }
         let digit = |(number, bits)| {
             let carries = carries & Bits::constant(values.span(), number == 0);
-            running_sums(&Int::unsigned(bits).low_bits(digit_bits + GROWTH_BITS), carries)
+            running_sums(&Int::unsigned(bits).low_bits(digit_bits + growth_bits), carries)
         };
         Self { range, digit_bits, digits: values.bits().chunks(digit_bits).enumerate().map(digit).collect() }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_circuit::{BLOCK_LEN, Bits, Blocks, Clear, Int, Opener, SecretState, Span};
+use gridlock_circuit::{Bits, Blocks, Clear, Int, Opener, SecretState, Span};
 use gridlock_graph::{Oblivious, Order, Sort};
 
 mod common;
@@ -105,14 +105,15 @@ fn sort_from_checkpoints(rows: usize, kept: usize) {
 #[test]
 fn any_bits_fold_the_blocks_by_a_permutation() {
     let mut random = fastrand::Rng::with_seed(2);
-    for case in 0..120 {
+    for case in 0..140 {
         let mut pieces = Vec::from_iter((0..1 + case % 4).map(|_| [0, 1, 2, 63, 64, 400][random.usize(..6)]));
         pieces[random.usize(..1 + case % 4)] += 1;
         let mut backend = Clear::new(pieces.len());
         let opener = &mut Opener::new(&mut backend).unwrap();
         let span = &Span::new(pieces);
         let graph = graph(opener, 1, &[]);
-        let blocks = Blocks::new(opener.lanes(), random.usize(1..1500));
+        let block_len = if case < 120 { 512 } else { 4096 };
+        let blocks = Blocks::new(opener.lanes(), random.usize(1..1500) * (block_len / 512), block_len);
         let [key, starts, goes_back] = [span, blocks.span(), blocks.span()].map(|span| {
             let one_in = [2, 10, 300][random.usize(..3)];
             let bits = Vec::from_iter((0..span.len()).map(|_| i64::from(random.usize(..one_in) == 0)));
@@ -132,7 +133,7 @@ fn any_bits_fold_the_blocks_by_a_permutation() {
         let [starts, goes_back] = [starts, goes_back].map(|bits| read(opener, &Int::from(&bits)));
         let mut expected = Vec::from_iter(0..starts.len());
         expected.sort_by_cached_key(|&i| {
-            (i / BLOCK_LEN, goes_back[i], -goes_back[i] * starts[..=i].iter().sum::<i64>())
+            (i / block_len, goes_back[i], -goes_back[i] * starts[..=i].iter().sum::<i64>())
         });
         assert!(
             read(opener, &Int::unsigned(places)).into_iter().map(|it| it as usize).eq(expected),

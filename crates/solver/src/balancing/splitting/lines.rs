@@ -1,11 +1,9 @@
 //! Each owner joins the arcs that enter it to those that leave it, within each block.
 
-use gridlock_circuit::{BLOCK_LEN, Bits, Blocks, Int, Terms};
+use gridlock_circuit::{Bits, Blocks, Int, Terms};
 
 use super::arcs::{Arcs, difference};
 use crate::numbers::low;
-
-pub const PLACE_BITS: usize = BLOCK_LEN.ilog2() as usize;
 
 /// What each row adds to its line.
 pub struct Lengths {
@@ -18,13 +16,14 @@ pub struct Lengths {
 
 /// Names the line of each arc: whether it is its owner's shorter one, and where that owner's arcs begin in the block.
 pub fn names(blocks: &Blocks, owners_firsts: &Bits, is_shorter: &Bits) -> Int {
-    let first_row = blocks.runs(owners_firsts).first(&low(&Int::positions(blocks.span()), PLACE_BITS));
+    let first_row =
+        blocks.runs(owners_firsts).first(&low(&Int::positions(blocks.span()), blocks.place_bits()));
     Int::unsigned(&[std::slice::from_ref(is_shorter), first_row.bits()].concat())
 }
 
 /// The low bits of what [`lay`] returns.
-pub fn key_bits(line_bits: usize) -> usize {
-    1 + line_bits + PLACE_BITS
+pub fn key_bits(blocks: &Blocks, line_bits: usize) -> usize {
+    1 + line_bits + blocks.place_bits()
 }
 
 /// Lays the arcs end to end. The shorter lines must have been folded to the back of each block.
@@ -52,7 +51,7 @@ pub fn cut(
     // No piece is longer than an arc, so the high bits of the ends have done their work.
     let end = low(&(merged >> 1), size_bits);
     let (leaves, rest) =
-        merged.bits()[key_bits(line_bits)..].split_first().expect("a row has more than its key");
+        merged.bits()[key_bits(blocks, line_bits)..].split_first().expect("a row has more than its key");
     let (other, ways_back) = rest.split_at(owner.bits().len());
     let other = Int::unsigned(other);
 
@@ -74,8 +73,11 @@ pub fn cut(
 pub fn undo(blocks: &Blocks, record: &Int, dropped: &Int) -> Int {
     let [begins_stretch, turns] = [0, 1].map(|i| record.bit(i));
     // An arc has its own piece, and those of the stretch before it.
-    let so_far =
-        blocks.runs(&begins_stretch).sums(&Terms::new(dropped, &Bits::constant(blocks.span(), false)));
+    let so_far = blocks.runs(&begins_stretch).sums(&Terms::new(
+        blocks,
+        dropped,
+        &Bits::constant(blocks.span(), false),
+    ));
     let merged = low(&(blocks.before(&so_far).when(&turns) + dropped), dropped.bits().len());
     super::merge::undo(blocks, &merged, &(record >> 2))
 }

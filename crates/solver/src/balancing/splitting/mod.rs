@@ -13,7 +13,7 @@
 //!
 //! The other ends rise along the longer line, and fall along the shorter. So low firms are joined to high ones, and soon many
 //! pieces join the same two. Netting those lets the table shrink on a fixed schedule. If too many arcs are left, those of the
-//! lowest owners are dropped. Only the sort sees the whole table. All else stays within blocks of 512 rows, and an owner has
+//! lowest owners are dropped. Only the sort sees the whole table. All else stays within short blocks, and an owner has
 //! two lines in each block that it is in.
 //!
 //! In the first rounds the table could not shrink anyway, so those are *light*: they net nothing. Then no arc outgrows an
@@ -37,18 +37,24 @@ mod stage;
 mod tests;
 
 use gridlock_book::Side::{Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Segments, Span, Vector};
+use gridlock_circuit::{Abort, Bits, Blocks, Coins, Int, Key, SecretState, Segments, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Sides};
 
 use self::arcs::Arcs;
 use self::round::{DROPPED, ENDS, Round, SIZE};
 pub use self::rows::by_round as rows_by_round;
 pub use self::stage::SplitStage;
-use crate::numbers::low;
+use crate::numbers::{LONG_VECTOR, low};
 
 /// No line is longer than so many bits can tell. Each account has an equal share of that at each of its two firms, and what
 /// it carries beyond is dropped at once. So a giant harms only the circles through it.
 const MOST_SIZE_BITS: usize = 52;
+/// So many rounds net a whole table. Firms that only pay or are only paid need both: one joins their arcs to the outside's,
+/// and the next nets those.
+const WHOLE_NETTINGS: usize = 2;
+/// The second is for a long table after its light rounds. By then few owners have most rows, and an owner whose arcs fill
+/// several blocks joins few of them.
+const BLOCK_LENS: [usize; 2] = [512, 4096];
 
 const RANK: Key<Vector> = Key::new("splitting: ranks");
 /// The ends and the sizes of the outside's arcs, until the light rounds are over.
@@ -153,9 +159,28 @@ impl Splitting<'_, '_, '_> {
         self.payables() + self.graph.firms.len()
     }
 
-    /// The first netting is the last that comes before the table shrinks.
     fn light_rounds(&self) -> usize {
-        self.rows.iter().position(|&rows| rows < self.arcs()).unwrap_or(0).saturating_sub(1)
+        let whole_rounds = self.rows.iter().position(|&rows| rows < self.arcs()).unwrap_or(0);
+        whole_rounds.saturating_sub(WHOLE_NETTINGS)
+    }
+
+    fn block_len(&self, round: usize) -> usize {
+        BLOCK_LENS[usize::from(round >= self.light_rounds() && self.rows[round] > LONG_VECTOR)]
+    }
+
+    /// The table that a round finds. What a last block has beyond all arcs stays empty, and is left out.
+    fn received_span(&self, round: usize) -> Span {
+        let lanes = self.machine.lanes();
+        if round <= self.light_rounds() {
+            return Span::even(lanes, self.payables());
+        }
+        let blocks = Blocks::span_for(lanes, self.rows[round - 1], self.block_len(round - 1));
+        if blocks.len() <= self.arcs() { blocks } else { Span::even(lanes, self.arcs()) }
+    }
+
+    /// The rows that it sorts.
+    fn unsorted_rows(&self, round: usize) -> usize {
+        if round == self.light_rounds() { self.arcs() } else { self.received_span(round).len() }
     }
 
     /// The bits of an arc that has never been netted.

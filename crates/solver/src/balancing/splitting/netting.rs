@@ -36,8 +36,8 @@ impl Owners {
 }
 
 /// What each arc brings to its owner, for sums along lines of so many bits.
-pub fn brought(arcs: &Arcs, line_bits: usize) -> Terms {
-    Terms::new(&complemented_when(&low(&arcs.size, line_bits), &arcs.leaves()), &arcs.leaves())
+pub fn brought(blocks: &Blocks, arcs: &Arcs, line_bits: usize) -> Terms {
+    Terms::new(blocks, &complemented_when(&low(&arcs.size, line_bits), &arcs.leaves()), &arcs.leaves())
 }
 
 pub fn net(blocks: &Blocks, arcs: &Arcs, owners: &Owners, terms: &Terms) -> Netted {
@@ -67,7 +67,7 @@ impl Netted {
         let Self { sum, is_first, leaves, .. } = self;
         let is_last = blocks.runs(is_first).lasts;
         let size = low(&complemented_when(sum, leaves), sum.bits().len() - 1).when(&is_last);
-        let terms = Terms::new(&size, &(leaves & &is_last));
+        let terms = Terms::new(blocks, &size, &(leaves & &is_last));
         Lengths { terms, leaves: leaves.clone(), is_empty: !(is_last & sum.is_nonzero()) }
     }
 

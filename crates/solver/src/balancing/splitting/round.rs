@@ -1,9 +1,8 @@
 //! The tasks of a round, and what they leave for each other. A step does as many as keep it short.
 
-use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use gridlock_circuit::{Abort, BLOCK_LEN, Bits, Blocks, Int, Key, Span, Terms, Vector};
+use gridlock_circuit::{Abort, Bits, Blocks, Int, Key, Terms, Vector};
 use gridlock_graph::{Order, Sort};
 
 use super::arcs::Arcs;
@@ -47,13 +46,13 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     pub fn new(splitting: &'r mut Splitting<'s, 'a, 'b>, number: usize) -> Self {
         let is_light = number < splitting.light_rounds();
         let rows = if is_light { splitting.payables() } else { splitting.rows[number] };
-        let blocks = Blocks::new(splitting.machine.lanes(), rows);
+        let blocks = Blocks::new(splitting.machine.lanes(), rows, splitting.block_len(number));
         Self { splitting, number, is_light, blocks, unstored: BTreeMap::new() }
     }
 
     /// Begins with this task, and returns the next stage, if there is one.
     pub fn step(mut self, mut task: Task) -> Result<Option<SplitStage>, Abort> {
-        let rows = self.unsorted_rows(self.number);
+        let rows = self.splitting.unsorted_rows(self.number);
         let mut gates_left = STEP_GATES;
         let next = loop {
             gates_left = gates_left.saturating_sub(task.gates(rows));
@@ -99,7 +98,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn shuffle(&mut self) -> Result<Task, Abort> {
-        let span = self.received_span();
+        let span = self.splitting.received_span(self.number);
         let [ends, size] = [ENDS, SIZE].map(|key| self.splitting.state.take(key, &span));
         let mut arcs = Arcs { ends, size };
         if self.number == self.splitting.light_rounds() {
@@ -115,7 +114,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         let [size_bits, line_bits] = self.widths();
         let columns = Sort::finish(self.splitting.machine, Order(self.number), self.blocks.span())?;
         let arcs = Arcs::from_columns(columns, self.is_light, size_bits);
-        let terms = netting::brought(&arcs, line_bits);
+        let terms = netting::brought(&self.blocks, &arcs, line_bits);
         let owners = Owners::new(&self.blocks, &arcs, &terms);
         let mut leaves = arcs.leaves();
         if self.is_light {
@@ -158,20 +157,20 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
             let arcs = self.take(NETTED.numbered(self.number));
             let [_, line_bits] = self.widths();
             let never = Bits::constant(arcs.span(), false);
-            let terms = Terms::new(&low(&(&arcs >> 1), line_bits), &never);
+            let terms = Terms::new(&self.blocks, &low(&(&arcs >> 1), line_bits), &never);
             Lengths { terms, leaves: arcs.bit(0), is_empty: never }
         } else {
             Netted::unpack(&self.get(NETTED.numbered(self.number))).lengths(&self.blocks)
         };
         let [names, other] = [LINE, OTHER].map(|key| self.take(key));
         self.put(LAID, lines::lay(&self.blocks, lengths, &names, &other));
-        Task::Merge(merge::STAGES)
+        Task::Merge(merge::stages(&self.blocks))
     }
 
     fn merge(&mut self) {
         let laid = self.take(LAID);
         let [_, line_bits] = self.widths();
-        self.put(LAID, merge::stage(&self.blocks, &laid, lines::key_bits(line_bits)));
+        self.put(LAID, merge::stage(&self.blocks, &laid, lines::key_bits(&self.blocks, line_bits)));
     }
 
     fn cut(&mut self) {
@@ -180,7 +179,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         self.put(ENDS, arcs.ends);
         self.put(SIZE, arcs.size);
         self.put(PIECES.numbered(self.number), record);
-        let rows = self.unsorted_rows(self.number + 1);
+        let rows = self.splitting.unsorted_rows(self.number + 1);
         self.splitting.machine.expect_routes(1, rows);
     }
 
@@ -198,7 +197,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn expect_unsort(&mut self) -> Task {
-        let rows = self.unsorted_rows(self.number).max(self.blocks.span().len());
+        let rows = self.splitting.unsorted_rows(self.number).max(self.blocks.span().len());
         self.splitting.machine.expect_routes(1, rows);
         Task::Unsort
     }
@@ -206,7 +205,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     /// An arc that the sort cut off is dropped whole.
     fn unsort(&mut self) -> Result<(), Abort> {
         let dropped = self.take(DROPPED);
-        let span = self.received_span();
+        let span = self.splitting.received_span(self.number);
         let dropped = Order(self.number).undo(self.splitting.machine, dropped.bits(), &span)?;
         self.put(DROPPED, dropped);
         Ok(())
@@ -216,29 +215,8 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     fn widths(&self) -> [usize; 2] {
         let of_an_account = self.splitting.account_bits();
         match self.is_light {
-            true => [of_an_account, of_an_account + lines::PLACE_BITS],
+            true => [of_an_account, of_an_account + self.blocks.place_bits()],
             false => [self.splitting.size_bits(); 2],
-        }
-    }
-
-    /// The table that the round before has left. What a last block has beyond all arcs stays empty, and is left out.
-    fn received_span(&self) -> Span {
-        let Splitting { machine, rows, .. } = &*self.splitting;
-        if self.number <= self.splitting.light_rounds() {
-            return Span::even(machine.lanes(), self.splitting.payables());
-        }
-        let (blocks, arcs) =
-            (Blocks::span_for(machine.lanes(), rows[self.number - 1]), self.splitting.arcs());
-        if blocks.len() <= arcs { blocks } else { Span::even(machine.lanes(), arcs) }
-    }
-
-    /// The rows that a round sorts.
-    fn unsorted_rows(&self, number: usize) -> usize {
-        let splitting = &*self.splitting;
-        match number.cmp(&splitting.light_rounds()) {
-            Ordering::Less => splitting.payables(),
-            Ordering::Equal => splitting.arcs(),
-            Ordering::Greater => splitting.rows[number - 1].next_multiple_of(BLOCK_LEN).min(splitting.arcs()),
         }
     }
 

@@ -142,6 +142,17 @@ fn nor_do_colluders_who_do_not_balance() {
     assert_eq!(kept_beside(&torus(), &one_way.collect()), 1.0);
 }
 
+/// Their arcs fill the table until the outside has taken them, and their books are the longest.
+#[test]
+fn nor_do_they_if_they_have_most_accounts_and_only_the_honest_firms_circles_close_late() {
+    for [payers, payables] in [[1000, 60], [1100, 1100]] {
+        let debts =
+            (0..payers).flat_map(|debtor| (0..payables).map(move |i| (debtor, (debtor + i) % payers)));
+        let one_way = debts.map(|(debtor, creditor)| ((debtor, payers + creditor), 1 << 30));
+        assert_eq!(kept_beside(&torus(), &one_way.collect()), 1.0, "{payables} payables each");
+    }
+}
+
 /// A wide band runs round a circle. Mutual debts make the firms' volumes double from each layer to the next, up to its middle.
 #[test]
 fn nor_do_colluders_whose_volumes_rise_along_a_band() {
