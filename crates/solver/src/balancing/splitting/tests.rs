@@ -92,6 +92,11 @@ fn tangle(firms: usize, payables: usize) -> Flow {
 
 /// The share of the honest firms' circles that is kept beside the colluders' flow.
 fn kept_beside(honest: &Flow, colluders: &Flow) -> f64 {
+    kept_in(|firms, payables| rows_by_round(firms, payables, 29), honest, colluders)
+}
+
+/// The same in a table whose `rows` follow from the firms and the payables.
+fn kept_in(rows: impl Fn(usize, usize) -> Vec<usize>, honest: &Flow, colluders: &Flow) -> f64 {
     let firms = |flow: &Flow| 1 + flow.keys().map(|&(debtor, creditor)| debtor.max(creditor)).max().unwrap();
     let first = firms(honest);
     let mut flow = honest.clone();
@@ -99,7 +104,7 @@ fn kept_beside(honest: &Flow, colluders: &Flow) -> f64 {
         colluders.iter().map(|(&(debtor, creditor), &cents)| ((first + debtor, first + creditor), cents)),
     );
     let firms = firms(&flow);
-    let rows = rows_by_round(firms, flow.len() + firms, 29);
+    let rows = rows(firms, flow.len() + firms);
     circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64
         / honest.values().sum::<i64>() as f64
 }
@@ -142,15 +147,23 @@ fn nor_do_colluders_who_do_not_balance() {
     assert_eq!(kept_beside(&torus(), &one_way.collect()), 1.0);
 }
 
-/// Their arcs fill the table until the outside has taken them, and their books are the longest.
+/// So many firms only pay, each to so many of as many others.
+fn one_way(payers: usize, payables: usize) -> Flow {
+    let debts = (0..payers).flat_map(|debtor| (0..payables).map(move |i| (debtor, (debtor + i) % payers)));
+    debts.map(|(debtor, creditor)| ((debtor, payers + creditor), 1 << 30)).collect()
+}
+
+/// Their arcs fill the table until the outside has taken them.
 #[test]
-fn nor_do_they_if_they_have_most_accounts_and_only_the_honest_firms_circles_close_late() {
-    for [payers, payables] in [[1000, 60], [1100, 1100]] {
-        let debts =
-            (0..payers).flat_map(|debtor| (0..payables).map(move |i| (debtor, (debtor + i) % payers)));
-        let one_way = debts.map(|(debtor, creditor)| ((debtor, payers + creditor), 1 << 30));
-        assert_eq!(kept_beside(&torus(), &one_way.collect()), 1.0, "{payables} payables each");
-    }
+fn nor_do_they_if_they_have_most_accounts() {
+    assert_eq!(kept_beside(&torus(), &one_way(1000, 60)), 1.0);
+}
+
+/// Only an owner's last block has its arc from the outside.
+#[test]
+fn long_books_that_do_not_balance_leave_the_table_in_two_rounds() {
+    let rows = |firms, payables| [vec![firms + payables; 2], vec![payables / 4], vec![20_000; 20]].concat();
+    assert_eq!(kept_in(rows, &torus(), &one_way(800, 800)), 1.0);
 }
 
 /// A wide band runs round a circle. Mutual debts make the firms' volumes double from each layer to the next, up to its middle.
