@@ -13,13 +13,10 @@
 //!
 //! The other ends rise along the longer line, and fall along the shorter. So low firms are joined to high ones, and soon many
 //! pieces join the same two. Netting those lets the table shrink on a fixed schedule. If too many arcs are left, those of the
-//! lowest owners are dropped. Only the sort sees the whole table. All else stays within short blocks, and an owner has
-//! two lines in each block that it is in.
+//! lowest owners are dropped. The first rounds net nothing, as their table is whole anyway ([`plan`]). Only the sort sees all
+//! of a table. All else stays within short blocks, and an owner has two lines in each block that it is in.
 //!
-//! In the first rounds the table could not shrink anyway, so those are *light*: they net nothing. Then no arc outgrows an
-//! account, and the sort needs only a rough order of the other ends. The first netting makes up for them.
-//!
-//! From then on each firm's imbalance is an arc too, to or from an imaginary firm of the highest rank, the *outside*. Without it, a firm
+//! Each firm's imbalance is an arc too, to or from an imaginary firm of the highest rank, the *outside*. Without it, a firm
 //! that does not balance would keep its rows for ever. Whatever passes through the outside is dropped.
 //!
 //! What is lost is the arcs that do not fit, the circles that have not closed in time, and for each cent of imbalance a path from a
@@ -29,6 +26,7 @@ mod arcs;
 mod lines;
 mod merge;
 mod netting;
+mod plan;
 mod ranks;
 mod round;
 mod rows;
@@ -37,27 +35,18 @@ mod stage;
 mod tests;
 
 use gridlock_book::Side::{Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Blocks, Coins, Int, Key, SecretState, Segments, Span, Vector};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Segments, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Sides};
 
 use self::arcs::Arcs;
+use self::plan::{Plan, bits_to_count};
 use self::round::{DROPPED, ENDS, Round, SIZE};
 pub use self::rows::by_round as rows_by_round;
 pub use self::stage::SplitStage;
-use crate::numbers::{LONG_VECTOR, low};
-
-/// No line is longer than so many bits can tell. Each account has an equal share of that at each of its two firms, and what
-/// it carries beyond is dropped at once. So a giant harms only the circles through it.
-const MOST_SIZE_BITS: usize = 52;
-/// So many rounds net a whole table. Firms that only pay or are only paid need both: one joins their arcs to the outside's,
-/// and the next nets those.
-const WHOLE_NETTINGS: usize = 2;
-/// The second is for a long table after its light rounds. By then few owners have most rows, and an owner whose arcs fill
-/// several blocks joins few of them.
-const BLOCK_LENS: [usize; 2] = [512, 4096];
+use crate::numbers::low;
 
 const RANK: Key<Vector> = Key::new("splitting: ranks");
-/// The ends and the sizes of the outside's arcs, until the light rounds are over.
+/// The ends and the sizes of the outside's arcs, until they join the table.
 const IMBALANCES: [Key<Vector>; 2] =
     [Key::new("splitting: unbalanced firms"), Key::new("splitting: imbalances")];
 /// What each payable carries beyond its share.
@@ -101,7 +90,7 @@ impl Splitting<'_, '_, '_> {
         let ends = [graph.accounts(Payable).spread(&rank), graph.of_creditors(self.machine, &rank)?];
         let is_empty = !size.is_nonzero();
         let debts = Arcs::between(ends.each_ref(), &Bits::constant(flow.span(), false), size, &is_empty);
-        let size = low(&surplus.abs(), self.size_bits());
+        let size = low(&surplus.abs(), self.plan().firm_bits());
         let imbalances =
             Arcs::between([&outside, &rank], &surplus.is_negative(), size, &!surplus.is_nonzero());
         let parts = [
@@ -115,27 +104,28 @@ impl Splitting<'_, '_, '_> {
         Ok(SplitStage::FIRST)
     }
 
-    /// The arcs of the light rounds, and after them those of the outside.
+    /// Puts the outside's arcs after the others.
     fn with_imbalances(&mut self, debts: Arcs) -> Result<Arcs, Abort> {
         let [ends, size] = IMBALANCES.map(|key| self.state.take(key, &self.graph.firms));
-        let debts_size = low(&debts.size.when(&debts.other().is_nonzero()), self.size_bits());
-        let (span, payables) = (Span::even(self.machine.lanes(), self.arcs()), self.payables() as isize);
+        let debts_size = low(&debts.size, self.plan().firm_bits());
+        let (span, payables) =
+            (Span::even(self.machine.lanes(), self.plan().arcs()), self.plan().payables() as isize);
         let front = self.machine.regroup(&[debts_size.bits(), debts.ends.bits()].concat(), 0, &span)?;
         let back = self.machine.regroup(&[size.bits(), ends.bits()].concat(), -payables, &span)?;
         let table = Int::unsigned(&front).xor(&Int::unsigned(&back));
-        Ok(Arcs { size: low(&table, self.size_bits()), ends: &table >> self.size_bits() })
+        Ok(Arcs { size: low(&table, self.plan().firm_bits()), ends: &table >> self.plan().firm_bits() })
     }
 
     fn within_shares(&mut self, flow: &Int) -> Result<Int, Abort> {
-        let shares = Sides::from_fn(|side| shares(self.graph.accounts(side), self.size_bits()));
+        let shares = Sides::from_fn(|side| shares(self.graph.accounts(side), self.plan().firm_bits()));
         // So many low bits are in every share.
-        let certain = self.size_bits() - bits_to_count(self.graph.most_accounts());
+        let certain = self.plan().firm_bits() - bits_to_count(self.graph.most_accounts());
         let creditors = self.graph.of_reverse_arcs(self.machine, &(&shares[Receivable] >> certain))?;
         let share = Int::from_fn(shares[Payable].range(), |i| match i.checked_sub(certain) {
             Some(high) => shares[Payable].bit(i) & creditors.bit(high),
             None => Bits::constant(flow.span(), true),
         });
-        Ok(low(&flow.min(&share), self.account_bits()))
+        Ok(low(&flow.min(&share), self.plan().account_bits()))
     }
 
     /// Does one step and returns the next. After the last comes [`Splitting::take_dropped`].
@@ -150,48 +140,8 @@ impl Splitting<'_, '_, '_> {
         dropped + beyond
     }
 
-    fn payables(&self) -> usize {
-        self.graph.accounts(Payable).inner().len()
-    }
-
-    /// The most rows that a table needs. No round makes more arcs than it is given.
-    fn arcs(&self) -> usize {
-        self.payables() + self.graph.firms.len()
-    }
-
-    fn light_rounds(&self) -> usize {
-        let whole_rounds = self.rows.iter().position(|&rows| rows < self.arcs()).unwrap_or(0);
-        whole_rounds.saturating_sub(WHOLE_NETTINGS)
-    }
-
-    fn block_len(&self, round: usize) -> usize {
-        BLOCK_LENS[usize::from(round >= self.light_rounds() && self.rows[round] > LONG_VECTOR)]
-    }
-
-    /// The table that a round finds. What a last block has beyond all arcs stays empty, and is left out.
-    fn received_span(&self, round: usize) -> Span {
-        let lanes = self.machine.lanes();
-        if round <= self.light_rounds() {
-            return Span::even(lanes, self.payables());
-        }
-        let blocks = Blocks::span_for(lanes, self.rows[round - 1], self.block_len(round - 1));
-        if blocks.len() <= self.arcs() { blocks } else { Span::even(lanes, self.arcs()) }
-    }
-
-    /// The rows that it sorts.
-    fn unsorted_rows(&self, round: usize) -> usize {
-        if round == self.light_rounds() { self.arcs() } else { self.received_span(round).len() }
-    }
-
-    /// The bits of an arc that has never been netted.
-    fn account_bits(&self) -> usize {
-        self.graph.capacity(Payable).bits().len().min(MOST_SIZE_BITS)
-    }
-
-    /// No round adds to what enters a firm, or to what leaves it. So no line ever needs more bits.
-    fn size_bits(&self) -> usize {
-        let of_a_line = self.graph.capacity(Payable).bits().len() + bits_to_count(self.graph.most_accounts());
-        of_a_line.min(MOST_SIZE_BITS)
+    fn plan(&self) -> Plan<'_> {
+        Plan { graph: self.graph, lanes: self.machine.lanes(), rows: &self.rows }
     }
 }
 
@@ -200,8 +150,4 @@ fn shares(accounts: &Segments, size_bits: usize) -> Int {
     let lengths = Vec::from_iter(accounts.lengths());
     let share = |firm: usize| (1 << (size_bits - bits_to_count(lengths[firm]))) - 1;
     accounts.spread(&Int::public(accounts.outer(), 0..=(1 << size_bits) - 1, share))
-}
-
-fn bits_to_count(accounts: usize) -> usize {
-    accounts.next_power_of_two().ilog2() as usize
 }

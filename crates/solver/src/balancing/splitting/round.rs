@@ -37,6 +37,8 @@ pub struct Round<'r, 's, 'a, 'b> {
     splitting: &'r mut Splitting<'s, 'a, 'b>,
     number: usize,
     is_light: bool,
+    /// The bits of an arc, and those of a line.
+    widths: [usize; 2],
     blocks: Blocks,
     /// What goes into the state when the step ends. Till then the gates of several tasks can share their layers.
     unstored: BTreeMap<String, (Key<Vector>, Int)>,
@@ -44,15 +46,15 @@ pub struct Round<'r, 's, 'a, 'b> {
 
 impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     pub fn new(splitting: &'r mut Splitting<'s, 'a, 'b>, number: usize) -> Self {
-        let is_light = number < splitting.light_rounds();
-        let rows = if is_light { splitting.payables() } else { splitting.rows[number] };
-        let blocks = Blocks::new(splitting.machine.lanes(), rows, splitting.block_len(number));
-        Self { splitting, number, is_light, blocks, unstored: BTreeMap::new() }
+        let plan = splitting.plan();
+        let (is_light, widths, blocks) =
+            (number < plan.first_netting(), plan.widths(number), plan.blocks(number));
+        Self { splitting, number, is_light, widths, blocks, unstored: BTreeMap::new() }
     }
 
     /// Begins with this task, and returns the next stage, if there is one.
     pub fn step(mut self, mut task: Task) -> Result<Option<SplitStage>, Abort> {
-        let rows = self.splitting.unsorted_rows(self.number);
+        let rows = self.splitting.plan().unsorted(self.number);
         let mut gates_left = STEP_GATES;
         let next = loop {
             gates_left = gates_left.saturating_sub(task.gates(rows));
@@ -98,10 +100,14 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn shuffle(&mut self) -> Result<Task, Abort> {
-        let span = self.splitting.received_span(self.number);
+        let span = self.splitting.plan().received(self.number);
         let [ends, size] = [ENDS, SIZE].map(|key| self.splitting.state.take(key, &span));
         let mut arcs = Arcs { ends, size };
-        if self.number == self.splitting.light_rounds() {
+        // The circles that light rounds have closed still have their sizes.
+        if self.number > 0 && self.number == self.splitting.plan().first_netting() {
+            arcs.size = arcs.size.when(&arcs.other().is_nonzero());
+        }
+        if self.number == self.splitting.plan().first_with_outside() {
             arcs = self.splitting.with_imbalances(arcs)?;
         }
         let [keys, others] = arcs.columns(self.is_light);
@@ -111,7 +117,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
 
     /// The last round drops all that does not cancel.
     fn net(&mut self) -> Result<Task, Abort> {
-        let [size_bits, line_bits] = self.widths();
+        let [size_bits, line_bits] = self.widths;
         let columns = Sort::finish(self.splitting.machine, Order(self.number), self.blocks.span())?;
         let arcs = Arcs::from_columns(columns, self.is_light, size_bits);
         let terms = netting::brought(&self.blocks, &arcs, line_bits);
@@ -155,7 +161,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     fn lay(&mut self) -> Task {
         let lengths = if self.is_light {
             let arcs = self.take(NETTED.numbered(self.number));
-            let [_, line_bits] = self.widths();
+            let [_, line_bits] = self.widths;
             let never = Bits::constant(arcs.span(), false);
             let terms = Terms::new(&self.blocks, &low(&(&arcs >> 1), line_bits), &never);
             Lengths { terms, leaves: arcs.bit(0), is_empty: never }
@@ -169,23 +175,23 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
 
     fn merge(&mut self) {
         let laid = self.take(LAID);
-        let [_, line_bits] = self.widths();
+        let [_, line_bits] = self.widths;
         self.put(LAID, merge::stage(&self.blocks, &laid, lines::key_bits(&self.blocks, line_bits)));
     }
 
     fn cut(&mut self) {
         let [merged, owner, firsts] = [LAID, OWNER, OWNERS_FIRSTS].map(|key| self.take(key));
-        let (arcs, record) = lines::cut(&self.blocks, &merged, &owner, &firsts.bit(0), self.widths());
+        let (arcs, record) = lines::cut(&self.blocks, &merged, &owner, &firsts.bit(0), self.widths);
         self.put(ENDS, arcs.ends);
         self.put(SIZE, arcs.size);
         self.put(PIECES.numbered(self.number), record);
-        let rows = self.splitting.unsorted_rows(self.number + 1);
+        let rows = self.splitting.plan().unsorted(self.number + 1);
         self.splitting.machine.expect_routes(1, rows);
     }
 
     fn uncut(&mut self) -> Task {
         let [record, dropped] = [PIECES.numbered(self.number), DROPPED].map(|key| self.take(key));
-        let [size_bits, _] = self.widths();
+        let [size_bits, _] = self.widths;
         self.put(DROPPED, lines::undo(&self.blocks, &record, &low(&dropped, size_bits)));
         if self.is_light { self.expect_unsort() } else { Task::Unnet }
     }
@@ -197,7 +203,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn expect_unsort(&mut self) -> Task {
-        let rows = self.splitting.unsorted_rows(self.number).max(self.blocks.span().len());
+        let rows = self.splitting.plan().unsorted(self.number).max(self.blocks.span().len());
         self.splitting.machine.expect_routes(1, rows);
         Task::Unsort
     }
@@ -205,19 +211,10 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     /// An arc that the sort cut off is dropped whole.
     fn unsort(&mut self) -> Result<(), Abort> {
         let dropped = self.take(DROPPED);
-        let span = self.splitting.received_span(self.number);
+        let span = self.splitting.plan().received(self.number);
         let dropped = Order(self.number).undo(self.splitting.machine, dropped.bits(), &span)?;
         self.put(DROPPED, dropped);
         Ok(())
-    }
-
-    /// The bits of an arc's size, and those of a line.
-    fn widths(&self) -> [usize; 2] {
-        let of_an_account = self.splitting.account_bits();
-        match self.is_light {
-            true => [of_an_account, of_an_account + self.blocks.place_bits()],
-            false => [self.splitting.size_bits(); 2],
-        }
     }
 
     fn put(&mut self, key: Key<Vector>, value: Int) {
