@@ -7,6 +7,8 @@
 
 /// So many rows cost less than their layers.
 const SPARE_ROWS: usize = 1 << 11;
+/// After light rounds, a tangle has up to one row in so many more than if every round had netted it.
+const LAG: usize = 14;
 
 /// The rows in each of so many rounds. No further firm or payable makes them fewer.
 pub fn by_round(firms: usize, payables: usize, rounds: usize) -> Vec<usize> {
@@ -14,7 +16,8 @@ pub fn by_round(firms: usize, payables: usize, rounds: usize) -> Vec<usize> {
     let arcs = payables + firms;
     let rows = |round: usize| {
         let of_a_tangle = |whole_rounds: usize| {
-            shrunk(arcs.min(most_that_stay_whole(firms, whole_rounds)), 3, round - whole_rounds)
+            let whole = arcs.min(most_that_stay_whole(firms, whole_rounds));
+            shrunk(whole + whole / LAG, 3, round - whole_rounds).min(whole)
         };
         let of_a_mesh = shrunk(arcs, 5, round);
         (0..=round).map(of_a_tangle).fold(of_a_mesh, usize::max).max(SPARE_ROWS).min(arcs)
