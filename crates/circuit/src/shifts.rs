@@ -13,18 +13,35 @@ impl Int {
         Self::unsigned(&bits)
     }
 
-    /// [`Int::thermometer`] in a logarithmic number of layers, for about twice the gates.
+    /// [`Int::thermometer`] in a logarithmic number of layers. A short vector takes the fewest (Sklansky, 1960), and a long one
+    /// under two gates a bit (Brent and Kung, 1982).
     pub fn shallow_thermometer(&self) -> Self {
-        fn smear(bits: &mut [Bits]) {
+        fn by_halves(bits: &mut [Bits]) {
             if bits.len() > 1 {
                 let (low, high) = bits.split_at_mut(bits.len() / 2);
-                smear(low);
-                smear(high);
+                by_halves(low);
+                by_halves(high);
                 low.iter_mut().for_each(|bit| *bit = &*bit | &high[0]);
             }
         }
+        fn by_pairs(bits: &mut [Bits]) {
+            if bits.len() > 1 {
+                let mut pairs = Vec::from_iter(bits.as_rchunks().1.iter().map(|[low, high]| low | high));
+                by_pairs(&mut pairs);
+                for (pair, place) in pairs.into_iter().zip((bits.len() % 2..).step_by(2)) {
+                    if place > 0 {
+                        bits[place - 1] = &bits[place - 1] | &pair;
+                    }
+                    bits[place] = pair;
+                }
+            }
+        }
         let mut bits = self.bits().to_vec();
-        smear(&mut bits);
+        if self.span().is_short() {
+            by_halves(&mut bits)
+        } else {
+            by_pairs(&mut bits)
+        }
         Self::unsigned(&bits)
     }
 

@@ -95,6 +95,23 @@ proptest! {
 }
 
 #[test]
+fn a_long_vector_has_its_thermometers_for_under_two_gates_a_bit() {
+    let mut backend = Clear::new(2);
+    let machine = &mut Opener::new(&mut backend).unwrap();
+    let span = Span::even(2, 70_000);
+    for width in [1, 2, 3, 8, 13, 41] {
+        let value =
+            |row: u64| (row.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (64 - width) >> (row % width)) as i64;
+        let values = Vec::from_iter((0..span.len() as u64).map(value));
+        let secret = secret(machine, &span, (1 << width) - 1, &values);
+        let before = machine.tally().gates;
+        let ones = machine.open_rows(secret.shallow_thermometer().bits(), Leak::Optimality).unwrap();
+        assert!(ones.into_iter().eq(values.iter().map(|&value| (value as u64 + 1).next_power_of_two() - 1)));
+        assert!(machine.tally().gates - before < 2 * width * span.len() as u64);
+    }
+}
+
+#[test]
 fn chained_adders_overlap_and_unused_gates_never_run() {
     let mut backend = Clear::new(1);
     let machine = &mut Opener::new(&mut backend).unwrap();
