@@ -39,7 +39,8 @@ pub(super) fn join_any<'a>(
         graph.copy_to_reverse_arcs(machine, &key(&graph.accounts(Payable).spread(&tag)))?;
     let keys = Sides([key(&of_creditors), of_receivables]);
 
-    let Choice { candidates, won } = choose(machine, pieces, &keys, &Int::constant(&graph.firms, 0))?;
+    let all = Sides::from_fn(|side| Bits::constant(keys[side].span(), true));
+    let Choice { candidates, won } = choose(machine, pieces, &keys, &all, &Int::constant(&graph.firms, 0))?;
     let [key, _] = pieces.from_walk(machine, &won)?;
     let far = low(&key, TAG_BITS);
     let rank = [&[far.is_below(&tag)], (&far + &tag).bits(), &key.bits()[TAG_BITS..]].concat();
@@ -75,8 +76,7 @@ pub(super) fn join_seniors<'a>(
     least: &Int,
 ) -> Result<PlannedForest<'a>, Abort> {
     let ranking = Ranking::new(machine, pieces, seniority)?;
-    let keys = Sides::from_fn(|side| weights[side].when(&ranking.leads_up()[side]));
-    let Choice { candidates, .. } = choose(machine, pieces, &keys, least)?;
+    let Choice { candidates, .. } = choose(machine, pieces, weights, ranking.leads_up(), least)?;
     ranking.plan(machine, &candidates)
 }
 
@@ -93,19 +93,29 @@ struct Choice {
     won: Int,
 }
 
-/// Each piece chooses an account with its greatest key, unless that is below its root's `least`, or the weight in its top bits
-/// is zero.
-fn choose(machine: &mut Machine, pieces: &Forest, keys: &Sides<Int>, least: &Int) -> Result<Choice, Abort> {
+/// Each piece chooses an `eligible` account with its greatest key, unless that is below its root's `least`, or the weight in its
+/// top bits is zero.
+fn choose(
+    machine: &mut Machine,
+    pieces: &Forest,
+    keys: &Sides<Int>,
+    eligible: &Sides<Bits>,
+    least: &Int,
+) -> Result<Choice, Abort> {
     let graph = pieces.graph();
     // Of a firm's accounts with equal keys the first wins, and of a piece's firms the last to be left.
     let Sides([(of_payables, best_payable), (of_receivables, best_receivable)]) = Sides::from_fn(|side| {
-        graph.accounts(side).tournament(&keys[side], |left, right| contest(right, left))
+        // As the highest bit, this costs less than clearing the keys, and their first comparison need not wait for it.
+        let marked = Int::unsigned(&[keys[side].bits(), std::slice::from_ref(&eligible[side])].concat());
+        graph.accounts(side).tournament(&marked, |left, right| contest(right, left))
     });
-    let (of_firms, is_receivable) = of_receivables.pipelined_contest(&of_payables);
+    let (best, is_receivable) = of_receivables.pipelined_contest(&of_payables);
+    let key_bits = best.bits().len() - 1;
+    let of_firms = low(&best, key_bits).when(&best.bit(key_bits));
     // If the root's entry wins, no firm does.
     let walked = pieces.to_walk(machine, &least.when(&!pieces.has_parent()), &of_firms)?;
     let (won, wins) = runs(machine, pieces)?.tournament(machine, &walked)?;
-    let wins = wins & (&walked >> (of_firms.bits().len() - WEIGHT_BITS)).is_nonzero();
+    let wins = wins & (&walked >> (key_bits - WEIGHT_BITS)).is_nonzero();
 
     // A firm is on the path if the winner is in its subtree.
     let winners_so_far = machine.running_xors(&Int::from(&wins))?.bit(0);
