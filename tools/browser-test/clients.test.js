@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { dir, serve } from "./harness.js";
-import { csv, member, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
+import { csv, inDays, member, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
 
 async function client(name) {
   const a = member(`${name}/bakery`);
@@ -75,4 +75,24 @@ scene("a new client is listed without a restart", async () => {
   await page.seeIn("#summary", "2 clients");
   await page.goto(`${page.url()}1/`);
   await page.seeIn("#identity", "dairy");
+});
+
+scene("one sending says what all have booked and makes their payment runs, and a month is one file", async () => {
+  const { a, b, page, exportRows } = await client("daily");
+  const run = a("status").cooperative.open_run;
+  await night(a);
+  exportRows(`payable,${b.id},,42,800.00`, `receivable,${b.id},,7,4000.00`);
+  await page.type("#booked", `${run}`);
+  await page.$eval("#due", (it, day) => (it.value = day), inDays(7));
+  await page.press("Send new files");
+  await page.see("To give to the bank, once:");
+  await page.see("Saved: 1 · To book: 0 · Need attention: 0");
+  assert.match(fs.readFileSync(`${dir}/${a.folder}/to-bank/payment-run-1.csv`, "utf8"), /"42",EUR,800.00/);
+  a("contact", "Landlord", "--not-a-member");
+  await page.press("Share its layouts and non-members");
+  await page.see("now share 0 layouts and 1 non-member.");
+
+  await page.goto(`${page.url()}0/`);
+  await page.see("All of 20");
+  assert.match(await page.downloaded(() => page.click("#months button")), /"total payable".*,1000.00,/);
 });

@@ -10,6 +10,7 @@
 #![cfg_attr(target_family = "wasm", allow(dead_code, reason = "the commands use the rest"))]
 
 mod bills;
+mod booking;
 #[cfg(target_family = "wasm")]
 mod browser;
 #[cfg(not(target_family = "wasm"))]
@@ -20,6 +21,7 @@ mod foreseen;
 mod invitations;
 mod ledger_ids;
 mod modes;
+mod month;
 mod notice;
 pub mod page;
 mod participation;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use gridlock_bookkeeping::{Import, Payee, plain_iban};
 use gridlock_client::{Firm, rules::Extent};
 use serde::{Deserialize, Serialize};
@@ -62,5 +62,5 @@ impl Accounts {
 
 /// One that a person has typed.
 pub fn iban(text: &str) -> Result<String> {
-    plain_iban(text).with_context(|| Failure::new("bad_account", format!("{text:?} is no valid IBAN")))
+    plain_iban(text).ok_or_else(|| Failure::new("bad_account", format!("{text:?} is no valid IBAN")).into())
 }

@@ -59,6 +59,9 @@ enum Form {
 pub struct Written {
     /// Unless nothing is to pay.
     pub file: Option<String>,
+    pub run: Option<PaymentRun>,
+    /// Why each bill is left out on which something may be owed.
+    pub unpaid: Vec<String>,
     pub report: Value,
     pub sentences: Vec<String>,
 }
@@ -182,6 +185,13 @@ impl Plan {
             );
         }
         sentences.extend(file.is_some().then(|| format!("Its file has {}.", count(in_file, "transfer"))));
+        let is_owed =
+            |it: &&Value| !["set_off", "credited", "direct_debit"].iter().any(|code| it["code"] == *code);
+        let unpaid = left_out
+            .iter()
+            .filter(is_owed)
+            .filter_map(|it| Some(it["message"].as_str()?.to_owned()))
+            .collect();
         let report = json!({
             "payment_run": run.map(|it| it.number),
             "is_repeated": was_made_before,
@@ -190,7 +200,7 @@ impl Plan {
             "transfers": in_file,
             "left_out": left_out,
         });
-        Ok(Written { file, report, sentences })
+        Ok(Written { file, run, unpaid, report, sentences })
     }
 }
 

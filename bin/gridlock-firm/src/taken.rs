@@ -92,6 +92,7 @@ impl Session {
         let sent = self.firm.send_and_report(show).await;
         // A note counts as long as it is there, and the next sending tries again.
         self.store_notes().ok();
+        self.note_what_is_fetched();
         sent
     }
 

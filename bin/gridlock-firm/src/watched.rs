@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use gridlock_client::{Firm, rules::Key};
+use gridlock_client::Firm;
+use gridlock_client::rules::{Key, PaymentRun};
 use gridlock_protocol::{Digest, RunId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -21,6 +22,8 @@ pub struct Done {
     pub told_through: Option<RunId>,
     /// The last run that `clients --send` has written to `to-book`, or passed.
     pub filed_through: Option<RunId>,
+    /// The last payment run that `clients` has written to `to-bank`.
+    pub payment_run: Option<PaymentRun>,
     /// Where the last round with files looked for them. See [`Paths::kept_in`].
     pub paths: Paths,
     /// The [fingerprint](crate::reading::Given::fingerprint) of the files that were last read.

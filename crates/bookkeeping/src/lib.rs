@@ -64,6 +64,6 @@ pub use money::{DecimalMark, Money};
 pub use number::plain_number;
 pub use settings::{Field, Mapping, Settings, SettingsError};
 pub use source::{Source, SourceError};
-pub use statement::{Heading, Reason, Row, Statement, StatementError, Sums};
+pub use statement::{Heading, Month, PartnerTotal, Reason, Row, Statement, StatementError, Sums};
 pub use table::{List, Preview, read_contacts, whole_number};
 pub use vat::check_vat_id;

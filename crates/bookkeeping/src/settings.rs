@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use gridlock_book::normalise_firm_id;
+use gridlock_book::{Side, normalise_firm_id};
 use serde::{Deserialize, Serialize};
 
 use crate::meaning::Meaning;
@@ -65,6 +65,9 @@ pub struct Mapping {
     pub date_order: Option<DateOrder>,
     /// The whole header of the file for which it was chosen, if that is known.
     pub header: Vec<String>,
+    /// What such a file holds, unless the user, a title or a row says otherwise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub side: Option<Side>,
 }
 
 /// Why a setting was refused.
@@ -156,6 +159,29 @@ impl Settings {
         let encoding = encoding_rs::Encoding::for_label_no_replacement(name.as_bytes());
         self.encoding = Some(encoding.ok_or_else(|| SettingsError::Encoding(name.into()))?.name().into());
         Ok(())
+    }
+
+    /// Takes the layouts, the answers and the non-members of `other`, where these settings do not say otherwise. Two
+    /// firms may mean two members by one name, so those are not taken.
+    pub fn fall_back_on(&mut self, other: &Self) {
+        let known = BTreeSet::from_iter(self.contacts.keys().map(|name| key(name)));
+        let outsiders =
+            other.contacts.iter().filter(|(name, id)| id.is_none() && !known.contains(&key(name)));
+        self.contacts.extend(outsiders.map(|(name, _)| (name.clone(), None)));
+        for mapping in &other.mappings {
+            let is_known = self
+                .mappings
+                .iter()
+                .any(|it| (&it.columns, &it.header) == (&mapping.columns, &mapping.header));
+            self.mappings.extend((!is_known).then(|| mapping.clone()));
+        }
+        for answer @ (question, _) in &other.meanings {
+            // These are about one firm's own suppliers or bank.
+            let is_particular = question.among == Scope::EInvoices
+                || [Question::SERIES, Question::PAYMENT].map(key).contains(&key(&question.column));
+            self.meanings
+                .extend((!is_particular && self.meaning(question).is_none()).then(|| answer.clone()));
+        }
     }
 
     /// Remembers a mapping, ahead of all earlier ones.

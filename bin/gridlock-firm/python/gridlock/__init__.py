@@ -19,7 +19,7 @@ from importlib import metadata
 from pathlib import Path
 from typing import Any
 
-__all__ = ["Error", "Firm", "verify_notice"]
+__all__ = ["Error", "Firm", "clients", "verify_notice"]
 
 _COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due", "currency", "ledger_id", "status"]
 _WARNINGS = {
@@ -66,7 +66,7 @@ def _warn(text: str) -> None:
 
 def _line(command, paths, options):
     given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
-    flags = [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
+    flags = [f"--{name}" if value is True else f"--{name}={value}" for name, values in given.items() for value in (values if isinstance(values, list) else [values])]
     return [_program(), "--json", command, *flags, "--", *map(str, paths)]
 
 
@@ -90,6 +90,23 @@ def _run(command, paths, options):
 def verify_notice(charter, file):
     """What a notice of setoff proves. It needs no firm and no network, and raises `bad_notice` if it is not genuine."""
     return _run("verify-notice", [file], dict(charter=charter))
+
+
+def clients(
+    *folders: str | os.PathLike[str],
+    send: bool = False,
+    booked_through: int | None = None,
+    pay_due_by: datetime.date | str | None = None,
+    exceptions: Iterable[str] = (),
+    share: str | None = None,
+) -> dict[str, Any]:
+    """An office's day: sends each client's inbox, says what all but the `exceptions` have booked, and makes their payment runs.
+
+    It raises `some_clients_failed`, with the same report, once the other clients are done.
+    """
+    options = {"send": send, "booked_through": booked_through, "pay_due_by": pay_due_by, "except": list(exceptions), "share": share}
+    report: dict[str, Any] = _run("clients", folders, options)
+    return report
 
 
 class Firm:
@@ -194,6 +211,13 @@ class Firm:
                 message = f"runs {statement['summed_from']} to {statement['run']} come as one sum, and you have booked some of them"
                 raise Error("partly_booked", f"{message}. Book what brings each invoice to its remainder, and go on from there", statement)
         return statements
+
+    def month(self, month: str, file: str | os.PathLike[str] | None = None) -> dict[str, Any]:
+        """The `statements` of a month such as "2027-01", totals by `partners`, and what may be `missing`. Or it writes them to a `.csv`."""
+        report: dict[str, Any] = self.run("statement", month=month, out=file)
+        for sentence in report["missing"]:
+            _warn(sentence)
+        return report
 
     def choose(self, book_stands_days=None, drop_out_days=None, tell_partners=None):
         """For how long invoices take part, and whether partners are told of them. None keeps a choice, and "off" ends a limit."""

@@ -188,7 +188,7 @@ async fn write_a_run(session: &Session, args: Args, path: &Path, out: &Output) -
     let sent = session.firm.take_out_to_pay(&plan.paying, |progress| show(session, progress, out)).await;
     saving::linger(session).await;
     let sent = sent.context("no file was written, so pay nothing yet, and repeat this")?;
-    let Written { file, mut report, mut sentences } = plan.finish(session, &sent.account)?;
+    let Written { file, mut report, mut sentences, .. } = plan.finish(session, &sent.account)?;
     if let Some(file) = &file {
         write_file(path, file)?;
         report["file"] = json!(path);

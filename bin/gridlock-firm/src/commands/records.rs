@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
+use gridlock_bookkeeping::{Heading, Money, Month, Statement, Sums};
 use gridlock_client::Error;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::json;
@@ -27,6 +27,9 @@ pub struct Show {
     /// Which run's. The latest, if not given.
     #[arg(long)]
     run: Option<u64>,
+    /// All setoffs of a month such as 2027-01, with totals by partner and any missing run. Its file is `.csv` or `.json`.
+    #[arg(long, conflicts_with = "run")]
+    month: Option<String>,
     /// Write it to a file instead: `.html` to print, `.csv` to book as payments, `.xml` (camt.053) or `.ofx` to import
     /// as a bank statement, or `.json`.
     #[arg(long, value_name = "FILE")]
@@ -37,6 +40,9 @@ pub struct Show {
 }
 
 pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()> {
+    if let Some(month) = &args.month {
+        return show_month(session, month, &args, out).await;
+    }
     let wanted = args.run.map(RunId);
     let is_here = wanted.is_some_and(|run| session.firm.statement(run).is_ok());
     let mut may_lack_some = false;
@@ -101,6 +107,41 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
     out.print(
         json!({"run": run, "file": path, "incomplete": statement.heading().incomplete}),
         format!("Wrote the statement of run {run} to {}.{note}", path.display()),
+    )
+}
+
+async fn show_month(session: &Session, month: &str, args: &Show, out: &Output) -> Result<()> {
+    let account = match args.offline {
+        true => None,
+        false => session.fetch().await.context("cannot fetch (--offline shows what is here)")?.account,
+    };
+    let month = session.month(month, account.as_ref())?;
+    let Month { currency, statements, partners, missing, .. } = &month;
+    let total = Money::total(statements.iter().map(|it| u128::from(it.setoff_cents())).sum());
+    let mut text = format!(
+        "{}: {currency} {total} set off on each side, in {}.",
+        month.month,
+        count(statements.len(), "run")
+    );
+    missing.iter().try_for_each(|sentence| write!(text, "\n{sentence}"))?;
+    let Some(path) = &args.out else {
+        write!(text, "\n\n{:<40} {:>16} {:>16}", "", "On its bills", "On yours")?;
+        for it in partners {
+            let [payable, receivable] = [it.payable_cents, it.receivable_cents].map(Money::cents);
+            write!(text, "\n{:<40.40} {payable:>16} {receivable:>16}", printable(&it.name))?;
+        }
+        return out.print(&month, text);
+    };
+    let mut bytes = Vec::new();
+    match path.extension().and_then(|extension| extension.to_str()) {
+        Some("csv") => month.write_csv(&mut bytes)?,
+        Some("json") => serde_json::to_writer_pretty(&mut bytes, &month)?,
+        _ => bail!("{} should end in .csv or .json", path.display()),
+    }
+    write_file(path, bytes)?;
+    out.print(
+        json!({"month": month.month, "file": path, "missing": missing}),
+        format!("{text}\nWrote {}.", path.display()),
     )
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source};
 use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
-use gridlock_protocol::{Account, Digest, SERVERS};
+use gridlock_protocol::{Account, Digest, RunId, SERVERS};
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
 
@@ -39,6 +39,8 @@ pub struct Outcome {
     pub import: Option<Import>,
     /// Why the files or the queue were not saved whole.
     pub saved: Result<()>,
+    /// Why the word on what is booked was not taken.
+    pub why_not_booked: Option<String>,
 }
 
 struct Round<'a> {
@@ -46,16 +48,36 @@ struct Round<'a> {
     paths: &'a Paths,
     every: Duration,
     done: &'a mut Done,
+    /// What a person says is booked, until that is found not to hold.
+    booked: Option<RunId>,
+    why_not_booked: Option<String>,
     import: Option<Import>,
     /// The files as they were when a sending rejected them.
     rejected: Option<Given>,
     sent: Option<(Sent, Value)>,
 }
 
-/// Rounds come about so often as `every` says.
-pub fn run(session: &Session, paths: &Paths, every: Duration, done: &mut Done) -> Result<Outcome> {
+/// Rounds come about so often as `every` says. With a word on what is `booked`, the files are sent even if they have not
+/// changed: servers must not see whether it makes a difference.
+pub fn run(
+    session: &Session,
+    paths: &Paths,
+    every: Duration,
+    booked: Option<RunId>,
+    done: &mut Done,
+) -> Result<Outcome> {
     let session = &Session { firm: session.firm.clone().patient() };
-    let mut round = Round { session, paths, every, done, import: None, rejected: None, sent: None };
+    let mut round = Round {
+        session,
+        paths,
+        every,
+        done,
+        booked,
+        why_not_booked: None,
+        import: None,
+        rejected: None,
+        sent: None,
+    };
     // Every connection ends with this runtime, even one that a server keeps waiting for an answer.
     let network = Builder::new_multi_thread().worker_threads(SERVERS).enable_all().build()?;
     let exchanged = network.block_on(async {
@@ -68,7 +90,13 @@ pub fn run(session: &Session, paths: &Paths, every: Duration, done: &mut Done) -
     drop(network);
     let (account, saved) = exchanged?;
     let account = round.sent.as_ref().map(|(sent, _)| sent.account.clone()).or(account);
-    Ok(Outcome { account, sent: round.sent, import: round.import, saved })
+    Ok(Outcome {
+        account,
+        sent: round.sent,
+        import: round.import,
+        saved,
+        why_not_booked: round.why_not_booked,
+    })
 }
 
 impl Round<'_> {
@@ -97,7 +125,7 @@ impl Round<'_> {
             Some(_) => taken.by_hand_ms != self.done.by_hand_ms && taken.was_before(&given),
             None => self.done.has_another_stamp_than(self.paths),
         };
-        if given.has_fingerprint(self.done.sent) && !has_changed_back {
+        if given.has_fingerprint(self.done.sent) && !has_changed_back && self.booked.is_none() {
             let was_rejected = taken.has_rejected(self.done) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
             // The firm may have answered a question since.
@@ -134,7 +162,12 @@ impl Round<'_> {
             is_refused,
             ..self.done.clone()
         };
-        *self.done = enqueue(self.session, &given, &import, done)?;
+        if let Some(run) = self.booked {
+            self.why_not_booked =
+                self.session.why_not_booked(run, &reading::files(firm, &given, &import, None).exports)?;
+            self.booked.take_if(|_| self.why_not_booked.is_some());
+        }
+        *self.done = enqueue(self.session, &given, &import, self.booked, done)?;
         self.import = Some(import);
         all
     }
@@ -203,7 +236,7 @@ impl Round<'_> {
     /// Each try would use up one of the run's books, so rejected files wait until the rules would take them.
     fn try_again(&mut self, account: Option<&Account>) -> Result<()> {
         let (Some(given), Some(import)) = (&self.rejected, &self.import) else { return Ok(()) };
-        if let Some(files) = change(&self.session.firm, given, import, self.done) {
+        if let Some(files) = change(&self.session.firm, given, import, None, self.done) {
             let is_due = self.done.given_ms.is_none_or(|ms| ms.abs_diff(files.given.ms) >= RETRY_MS);
             let preview =
                 self.session.firm.preview(Change::Files(files), account).map_err(saving::explain)?;
@@ -211,7 +244,7 @@ impl Round<'_> {
                 return Err(saving::explain(Error::Refused(refusal)));
             }
         }
-        *self.done = enqueue(self.session, given, import, self.done.clone())?;
+        *self.done = enqueue(self.session, given, import, None, self.done.clone())?;
         Ok(())
     }
 
@@ -230,18 +263,25 @@ impl Round<'_> {
 }
 
 /// Stores `done`, which is of these files, once they are in the queue.
-fn enqueue(session: &Session, given: &Given, import: &Import, mut done: Done) -> Result<Done> {
-    let files = change(&session.firm, given, import, &done);
+fn enqueue(
+    session: &Session,
+    given: &Given,
+    import: &Import,
+    booked: Option<RunId>,
+    mut done: Done,
+) -> Result<Done> {
+    let files = change(&session.firm, given, import, booked, &done);
     done.given_ms = files.as_ref().map(|files| files.given.ms);
     files.map(|files| session.enqueue_files(files, given, import)).transpose()?;
     done.store(&session.firm)?;
     Ok(done)
 }
 
-fn change(firm: &Firm, given: &Given, import: &Import, done: &Done) -> Option<Files> {
+fn change(firm: &Firm, given: &Given, import: &Import, booked: Option<RunId>, done: &Done) -> Option<Files> {
     // A supplier's bad file must not keep a paid invoice in the book.
     let extent = if done.is_sent_in_part { Extent::Damaged } else { Extent::Whole };
-    let files = Files { sender: Sender::Watch, extent, ..reading::files(firm, given, import, None) };
+    let files =
+        Files { sender: Sender::Watch, extent, ..reading::files(firm, given, import, booked.map(|it| it.0)) };
     let is_whole = |export: &Export| !reading::has_errors(export, import);
     if done.is_refused { files.only_what_they_close_or_lack(is_whole) } else { Some(files) }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use gridlock_book::{Padding, normalise_firm_id};
+use gridlock_book::{Padding, Side, normalise_firm_id};
 use gridlock_bookkeeping::{DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, check_vat_id};
 use gridlock_client::{Firm, Preview, rules::Change};
 use gridlock_protocol::{FirmId, SecretKey};
@@ -170,6 +170,9 @@ pub struct Columns {
     /// Only for files with the same header as this one. It settles which of two layouts that fit is meant.
     #[arg(long = "for", value_name = "FILE")]
     file: Option<PathBuf>,
+    /// What files with that header hold, if they do not show it. Never say it of a header that both sides have.
+    #[arg(long, value_name = "SIDE", value_parser = ["payable", "receivable"], requires = "file", conflicts_with = "side")]
+    side_is: Option<String>,
 }
 
 /// Of the table in this file that has these columns.
@@ -211,6 +214,7 @@ pub fn columns(session: &Session, args: Columns, out: &Output) -> Result<()> {
             .map(|mark| if mark == "," { DecimalMark::Comma } else { DecimalMark::Point }),
         date_order: args.month_first.then_some(DateOrder::MonthFirst),
         header: Vec::new(),
+        side: args.side_is.map(|it| if it == "payable" { Side::Payable } else { Side::Receivable }),
     };
     let mut which = "these columns";
     if let Some(file) = args.file {

@@ -149,6 +149,7 @@ impl App {
             ("POST", "rows") => return self.rows(from_slice(&body)?).await,
             ("GET", "invitations") => return self.invitations().await,
             ("GET", "statement") => return self.statement(&name),
+            ("GET", "month") => return self.month(&name),
             ("GET", "details") => return self.details(&name),
             ("POST", "notice") => return self.notice(from_slice(&body)?),
             ("POST", "charter") => return self.describe_charter(&body),

@@ -125,6 +125,14 @@ impl App {
         Ok(VerifiedNotice::new(firm.charter(), &firm.notice(run, &counterparty)?)?.to_file().into())
     }
 
+    /// The text of a month's CSV, by what the page has fetched.
+    pub fn month(&self, month: &str) -> Result<Value> {
+        let account = self.account.borrow().clone();
+        let mut csv = Vec::new();
+        self.session.month(month, account.as_ref())?.write_csv(&mut csv)?;
+        Ok(String::from_utf8(csv)?.into())
+    }
+
     /// The text of a file such as `7.csv`.
     pub fn statement(&self, name: &str) -> Result<Value> {
         let (run, format) = name.split_once('.').context("there is no such statement")?;

@@ -65,10 +65,10 @@ impl App {
         if let Some(run) = closed_runs(&account).last() {
             bail!("run {run} has closed, so pay nothing yet. Ask again once it is published");
         }
-        let Written { file, mut sentences, report } =
+        let Written { file, mut sentences, run, .. } =
             plan.context("nothing was asked")?.finish(&self.session, &account)?;
         sentences.drain(..sentences.len().saturating_sub(SHOWN));
-        Ok(json!({"file": file, "sentences": sentences, "payment_run": report["payment_run"]}))
+        Ok(json!({"file": file, "sentences": sentences, "payment_run": run.map(|it| it.number)}))
     }
 
     pub async fn cancel_payment_run(self: &Arc<Self>, number: u32) -> Result<Value> {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::desk::Desk;
 
 /// For each client its name, whether it is saved, the cents that it has to book, and the codes of what needs attention.
-fn overview(a: &Desk, flags: &str) -> Value {
+pub fn overview(a: &Desk, flags: &str) -> Value {
     let report = a.attempt(&format!("clients {} {flags}", a.path("").display())).pop().unwrap();
     let each =
         |list: &Value, key: &str| Value::from_iter(list.as_array().unwrap().iter().map(|it| it[key].clone()));

@@ -25,6 +25,7 @@ mod invitations;
 mod kinds;
 mod lapses;
 mod marks;
+mod office;
 mod old_files;
 mod options;
 mod outages;

@@ -108,6 +108,7 @@ fn the_bills_that_are_due_are_paid_less_their_setoffs_to_their_einvoices_account
     a.withdraw("43");
     let line = format!("pay --due-by {} --out run.xml", a.date(7));
     assert_eq!((&*a.error_of(&line), &*a.offer()), ("no_account", "41=600 44=80 45=90"));
+    assert_eq!(a.error_of(&format!("{line} --from {OWN}1")), "bad_account");
     let report = a.run(&format!("{line} --from {OWN}"));
     assert_eq!([transfers(&a), left_out(&report), a.offer()], ["600 80", "42:set_off 43:withdrawn", "45=90"]);
     let file = a.read("run.xml");

@@ -1,6 +1,7 @@
 //! What one run did to a firm's invoices: as a page to print, as CSV or a bank's statement to book, and as JSON.
 
 mod bank;
+mod month;
 mod page;
 mod payments;
 
@@ -8,6 +9,7 @@ use gridlock_book::{Invoice, Line, Side};
 use serde::Serialize;
 
 pub(crate) use self::bank::ACCOUNT;
+pub use self::month::{Month, PartnerTotal};
 
 /// Whose statement it is, and of which run.
 #[derive(Clone, Serialize)]
@@ -174,6 +176,13 @@ impl Statement {
     /// Adds what the firm's own ledger calls each invoice.
     pub fn with_ledger_ids(mut self, id_of: impl Fn(&Row) -> Option<String>) -> Self {
         self.invoices.iter_mut().for_each(|row| row.ledger_id = id_of(row));
+        self
+    }
+
+    /// Without the invoices that had no setoff. Its totals stay.
+    pub fn only_setoffs(mut self) -> Self {
+        self.invoices.retain(|row| row.sums.setoff_cents > 0);
+        self.invoices.shrink_to_fit();
         self
     }
 

@@ -19,14 +19,25 @@ const HEADER: [&str; 10] = [
     "reference",
 ];
 
+/// Writes the header.
+pub(super) fn begin<W: io::Write>(mut out: W) -> io::Result<csv::Writer<W>> {
+    // Without a byte order mark, Excel garbles every name with an accent.
+    out.write_all("\u{feff}".as_bytes())?;
+    let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(out);
+    csv.write_record(HEADER.map(cell))?;
+    Ok(csv)
+}
+
 impl Statement {
     /// Writes a row for each invoice with a setoff. Booked through one clearing account, the rows
     /// leave that account at zero, unless the statement is incomplete.
-    pub fn write_csv(&self, mut out: impl io::Write) -> io::Result<()> {
-        // Without a byte order mark, Excel garbles every name with an accent.
-        out.write_all("\u{feff}".as_bytes())?;
-        let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(out);
-        csv.write_record(HEADER.map(cell))?;
+    pub fn write_csv(&self, out: impl io::Write) -> io::Result<()> {
+        let mut csv = begin(out)?;
+        self.write_rows(&mut csv)?;
+        csv.flush()
+    }
+
+    pub(super) fn write_rows(&self, csv: &mut csv::Writer<impl io::Write>) -> io::Result<()> {
         let reference = cell(&self.reference());
         for row in self.invoices.iter().filter(|row| row.sums.setoff_cents > 0) {
             let amount = |cents: u64| format!("{:#}", Money::cents(cents));
@@ -43,7 +54,7 @@ impl Statement {
                 reference.clone(),
             ])?;
         }
-        csv.flush()
+        Ok(())
     }
 
     /// A sum of erased statements may repeat setoffs that were booked, so it must not pass for its last run.

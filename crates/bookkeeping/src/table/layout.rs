@@ -157,7 +157,7 @@ impl Layout {
                 Self::choose(mappings, presets.find_map(|it| Self::of_preset(it, header)), header)?;
             layout.title_rows = at;
             let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
-            layout.side = side_named(name_header, &titles, layout.is_sign_known);
+            layout.side = side_named(name_header, &titles, layout.is_sign_known).or(layout.side);
             Some(layout)
         })
     }
@@ -271,7 +271,7 @@ impl Layout {
             date_order: mapping.date_order,
             is_currency_chosen: false,
             is_one_of_several: false,
-            side: None,
+            side: mapping.side,
         })
     }
 

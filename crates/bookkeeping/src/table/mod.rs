@@ -68,6 +68,8 @@ pub struct Preview {
     pub decimal_mark: Option<DecimalMark>,
     /// Likewise.
     pub date_order: Option<DateOrder>,
+    /// What its layout says that it holds.
+    pub side: Option<Side>,
 }
 
 impl Preview {
@@ -85,6 +87,7 @@ impl Preview {
             columns: layout.map(named).unwrap_or_default(),
             decimal_mark: layout.and_then(|it| it.decimal_mark),
             date_order: layout.and_then(|it| it.date_order),
+            side: layout.and_then(|it| it.side),
         })
     }
 }

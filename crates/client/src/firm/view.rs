@@ -211,9 +211,10 @@ impl View {
     }
 }
 
-/// A firm without a ledger has no way to say what it has booked.
+/// A firm without a ledger need not say what it has booked.
 pub(super) fn known_booked(sheet: &Sheet, facts: &Facts) -> RunId {
-    if sheet.has_a_ledger() { sheet.booked } else { sheet.booked.max(facts.before_recent_runs()) }
+    let without_a_ledger = sheet.ticked_off.max(facts.before_recent_runs());
+    if sheet.has_a_ledger() { sheet.booked } else { sheet.booked.max(without_a_ledger) }
 }
 
 /// See [`Firm::preview`].

@@ -275,6 +275,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> Vec<K
         }
         booked::lower_to_what_is_not_denied(sheet, facts);
         booked::note_who_says_so(sheet, files, said_before, facts);
+    } else {
+        sheet.ticked_off = files.booked.unwrap_or(sheet.ticked_off);
     }
     restated
 }

@@ -92,6 +92,8 @@ pub struct Sheet {
     pub padding: Padding,
     /// The ledger is known to show the setoffs up to this run.
     pub booked: RunId,
+    /// A firm without a ledger has said that it has booked the setoffs up to this run. It is only for display.
+    pub ticked_off: RunId,
     /// Of the runs after this one, only the amounts say that they are booked, and not the firm.
     pub inferred_after: Option<RunId>,
     /// It may show them up to this one, whatever the amounts suggest. No refund rests on those runs being unbooked.

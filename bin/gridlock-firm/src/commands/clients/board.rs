@@ -8,6 +8,7 @@ use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
+use super::orders::Orders;
 use super::report::{Identity, Report, identity_of};
 use crate::commands::ui::Served;
 use crate::failure::Failure;
@@ -65,6 +66,10 @@ impl Row {
         } else if report.is_saved {
             self.failure = None;
         }
+        if task == Task::Look {
+            report.to_bank = self.report.to_bank.take().filter(|it| std::path::Path::new(it).exists());
+            report.attention.extend(self.report.attention.extract_if(.., |it| it.code == "not_paid"));
+        }
         let failure =
             self.failure.clone().filter(|past| report.attention.iter().all(|it| it.code != past.code));
         report.attention.splice(..0, failure);
@@ -106,14 +111,14 @@ impl Board {
     }
 
     /// Begins a task for each client that is not busy with as much.
-    pub fn start(self: &Arc<Self>, task: Task) {
+    pub fn start(self: &Arc<Self>, task: Task, orders: &Orders) {
         self.rows.send_modify(|rows| {
             for (place, row) in rows.iter_mut().enumerate().filter(|(_, it)| !it.is_busy || it.begun.0 < task)
             {
                 row.is_busy = true;
                 row.identity = None;
                 row.begun = (task, row.begun.1 + 1);
-                tokio::spawn(self.clone().work(place, row.begun));
+                tokio::spawn(self.clone().work(place, row.begun, orders.for_client(&row.name)));
             }
         });
     }
@@ -128,7 +133,7 @@ impl Board {
         self.rows.subscribe().wait_for(are_all_done).await.expect("the sender is here").clone()
     }
 
-    async fn work(self: Arc<Self>, place: usize, begun @ (task, _): (Task, u64)) {
+    async fn work(self: Arc<Self>, place: usize, begun @ (task, _): (Task, u64), orders: Orders) {
         let turn = sleep(TURN * (place / AT_ONCE) as u32);
         let folder = self.rows.borrow()[place].client.folder.clone();
         let twin = self.twin_of(place, folder.clone()).await;
@@ -142,7 +147,7 @@ impl Board {
                 ),
             )
             .into()),
-            None => on_a_thread(task.deadline(), move || Report::of(&folder, task)).await,
+            None => on_a_thread(task.deadline(), move || Report::of(&folder, task, &orders)).await,
         };
         let report = report.unwrap_or_else(|error| Report::failed(&error));
         self.rows.send_modify(|rows| {

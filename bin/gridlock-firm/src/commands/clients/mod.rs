@@ -1,6 +1,7 @@
 //! The `clients` command: where each of an accountant's clients stands.
 
 mod board;
+mod orders;
 mod page;
 mod report;
 
@@ -14,6 +15,7 @@ use gridlock_client::{Firm, Host};
 use serde_json::json;
 
 use self::board::{Board, Row, Task};
+use self::orders::Orders;
 use super::{Output, count, printable};
 use crate::failure::Failure;
 use crate::session::Folder;
@@ -27,6 +29,12 @@ pub struct Args {
     /// and write its new statements to its folder `to-book`.
     #[arg(long)]
     send: bool,
+    #[command(flatten)]
+    orders: Orders,
+    /// First give this client's layouts, answers about them and non-members to all clients whose folders are beside its
+    /// own, also to later ones. A client's own word comes first.
+    #[arg(long, value_name = "CLIENT")]
+    share: Option<String>,
     /// Show it all on a page in your browser, which also opens each client's own page.
     #[arg(long)]
     ui: bool,
@@ -51,7 +59,12 @@ pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
         !board.rows().is_empty(),
         Failure::new("no_firm", "there is no firm's folder there: name the folder that holds them")
     );
-    board.start(if args.send { Task::Send } else { Task::Look });
+    args.orders.check(&board.rows())?;
+    if let Some(name) = &args.share {
+        let row = board.rows().into_iter().find(|it| it.name == *name);
+        out.warn(share(&row.ok_or_else(|| Failure::new("usage", format!("there is no client {name:?}")))?)?);
+    }
+    board.start(if args.send { Task::Send } else { Task::Look }, &args.orders);
     if args.ui {
         return page::serve(board, find, args.port, out).await;
     }
@@ -85,6 +98,13 @@ pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
     shown.try_for_each(|(folder, report)| Ok(folder.open()?.firm.forget_news(&report.news)?))
 }
 
+fn share(row: &Row) -> Result<String> {
+    let shared = row.client.folder.open()?.share_settings()?;
+    let [layouts, outsiders] =
+        [count(shared.mappings.len(), "layout"), count(shared.contacts.len(), "non-member")];
+    Ok(format!("The clients beside {} now share {layouts} and {outsiders}.", row.name))
+}
+
 /// A folder that is missing, unreadable or half set up is a client too, whose fault is then shown.
 fn firms_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let is_a_client =
@@ -102,6 +122,9 @@ fn describe(Row { name, report, .. }: &Row) -> String {
     let mut text = format!("{:<24} {id:<16} {}", printable(name), report.book);
     for sentence in &report.sentences_on_runs {
         _ = write!(text, "\n    {sentence}");
+    }
+    if let Some(path) = &report.to_bank {
+        _ = write!(text, "\n    To give to the bank, once: {path}");
     }
     for matter in &report.attention {
         _ = write!(text, "\n    ATTENTION: {}", matter.message);

@@ -8,6 +8,7 @@ use gridlock_protocol::{Account, CharterId, FirmId, RunId};
 use serde::Serialize;
 
 use super::board::Task;
+use super::orders::{Orders, Paying};
 use crate::commands::{round, watch};
 use crate::failure::{Failure, code_of};
 use crate::page::sentence;
@@ -39,7 +40,9 @@ pub struct Report {
     pub book: String,
     pub closed_runs: Vec<RunId>,
     pub to_book: Vec<ToBook>,
-    /// Those two in words.
+    /// The file of a payment run that has just been written.
+    pub to_bank: Option<String>,
+    /// Closed runs and what is to book, in words.
     #[serde(skip)]
     pub sentences_on_runs: Vec<String>,
     pub attention: Vec<Matter>,
@@ -51,9 +54,9 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn of(folder: &Folder, task: Task) -> Self {
+    pub fn of(folder: &Folder, task: Task, orders: &Orders) -> Self {
         let mut report = Self::unknown();
-        report.fill_in(folder, task).unwrap_or_else(|error| report.note_failure(&error));
+        report.fill_in(folder, task, orders).unwrap_or_else(|error| report.note_failure(&error));
         report
     }
 
@@ -68,15 +71,16 @@ impl Report {
     }
 
     /// It calls the servers once, and hangs up before any work that takes longer after setoffs.
-    fn fill_in(&mut self, folder: &Folder, task: Task) -> Result<()> {
+    fn fill_in(&mut self, folder: &Folder, task: Task, orders: &Orders) -> Result<()> {
         let session = Session { firm: folder.open()?.firm.at_pace() };
         self.id = Some(session.firm.id().to_string());
         let now = session.firm.client().now().to_zoned(session.time_zone());
         self.at = Some(now.strftime("%Y-%m-%d %H:%M").to_string());
         let mut account = None;
+        let mut remarks = Vec::new();
         let outcome = match task {
             Task::Look => look(&session).map(|agreed| account = Some(agreed)),
-            Task::Send => send(&session, &mut account),
+            Task::Send => self.send(&session, orders, &mut account, &mut remarks),
         };
         outcome
             .and_then(|()| account.as_ref().map(drop).ok_or_else(unsure))
@@ -90,6 +94,7 @@ impl Report {
             Book::NotKnown => "Not known".into(),
         };
         let failure = self.attention.first().map(|it| it.code);
+        self.attention.extend(remarks);
         self.attention.extend(empty_inbox(&session, &standing));
         self.attention.extend(standing.matters().into_iter().filter(|it| Some(it.code) != failure));
         for matter in self.attention.iter_mut().filter(|it| it.code == "confirm") {
@@ -100,6 +105,29 @@ impl Report {
         self.to_book = standing.to_book;
         self.news = standing.news;
         Ok(())
+    }
+
+    /// It leaves the telling to a `watch` on the same folder.
+    fn send(
+        &mut self,
+        session: &Session,
+        orders: &Orders,
+        account: &mut Option<Account>,
+        remarks: &mut Vec<Matter>,
+    ) -> Result<()> {
+        let mut done = Done::of(&session.firm)?;
+        let outcome = round::run(session, &session.inbox(&done), EVERY, orders.booked(), &mut done)?;
+        *account = outcome.account;
+        remarks.extend(outcome.why_not_booked.map(|why| Matter::new("not_booked", why)));
+        let paid = outcome.saved.and_then(|()| {
+            let Some(day) = orders.pay_due_by else { return Ok(()) };
+            let paying = Paying::start(session, day, account)?;
+            let (file, unpaid) = paying.finish(session, account.as_ref().ok_or_else(unsure)?, &mut done)?;
+            self.to_bank = file;
+            remarks.extend(unpaid);
+            Ok(())
+        });
+        paid.and(file_statements(session, done))
     }
 
     fn note_failure(&mut self, error: &anyhow::Error) {
@@ -130,14 +158,6 @@ fn look(Session { firm }: &Session) -> Result<Account> {
     let fetched = network.block_on(session.fetch());
     network.block_on(firm.client().keep_pace());
     fetched?.account.ok_or_else(unsure)
-}
-
-/// It leaves the telling to a `watch` on the same folder.
-fn send(session: &Session, account: &mut Option<Account>) -> Result<()> {
-    let mut done = Done::of(&session.firm)?;
-    let outcome = round::run(session, &session.inbox(&done), EVERY, &mut done)?;
-    *account = outcome.account;
-    outcome.saved.and(file_statements(session, done))
 }
 
 fn file_statements(session: &Session, mut done: Done) -> Result<()> {

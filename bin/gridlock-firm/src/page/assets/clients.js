@@ -4,7 +4,7 @@ import { $, bad, call, el, fill, guarded, link, plural, quiet } from "./common.j
 import { ask, start } from "./program.js";
 
 /** @typedef {{code?: string, message: string}} Told */
-/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, closed_runs: number[], to_book: (Told & {run: number})[], attention: Told[]}} Client */
+/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, closed_runs: number[], to_book: (Told & {run: number})[], to_bank: string | null, attention: Told[]}} Client */
 
 const WHILE_BUSY_EVERY_MS = 200;
 const LOOK_EVERY_MS = 300_000;
@@ -14,6 +14,19 @@ const TIME = { weekday: "short", hour: "2-digit", minute: "2-digit" };
 let shown = "";
 /** @type {Client[]} */
 let latest = [];
+/**
+ * The names of the clients for which what is booked and what to pay do not hold.
+ * @type {Set<string>}
+ */
+const exceptions = new Set();
+
+/** @param {string} name */
+const exception = (name) => el("label", { className: "check quiet" }, el("input", {
+  type: "checkbox", checked: exceptions.has(name), onchange: () => exceptions.delete(name) || exceptions.add(name),
+}), "Only send its files");
+
+/** @param {number} place */
+const share = (place) => guarded(async () => void fill($("shared"), await call("POST", `share/${place}`, undefined)));
 
 /** @type {(name: string, place: number, run: number) => (event: Event) => Promise<void>} */
 const sayBooked = (name, place, run) => guarded(async () => {
@@ -23,11 +36,11 @@ const sayBooked = (name, place, run) => guarded(async () => {
 });
 
 /** @param {Client & {place: number}} client */
-function row({ name, id, place, book, is_busy, is_saved, closed_runs, to_book, attention }) {
+function row({ name, id, place, book, is_busy, is_saved, closed_runs, to_book, to_bank, attention }) {
   const tone = is_busy ? "quiet" : !is_saved ? "bad" : closed_runs.length > 0 ? "" : "good";
   return el("tr", {},
-    el("td", {}, el("a", { href: `${place}/`, target: "_blank" }, name), quiet(id)),
-    el("td", { className: tone }, is_busy ? "Working…" : book),
+    el("td", {}, el("a", { href: `${place}/`, target: "_blank" }, name), quiet(id), exception(name), link("Share its layouts and non-members", share(place))),
+    el("td", { className: tone }, is_busy ? "Working…" : book, to_bank && quiet(`To give to the bank, once: ${to_bank}`)),
     el("td", {}, to_book.map(({ message, run }) => el("p", {}, message, " ", link("It is booked", sayBooked(name, place, run))))),
     el("td", {}, attention.map(({ message }) => bad(message))));
 }
@@ -63,6 +76,14 @@ async function follow(asked) {
 /** @param {string} task */
 const begin = (task) => guarded(() => follow(call("POST", task, undefined)));
 
+async function send() {
+  const [booked, due] = ["booked", "due"].map((id) => /** @type {HTMLInputElement} */ ($(id)));
+  if (latest.some((it) => it.is_busy) && booked.value + due.value !== "") throw new Error("Wait until all clients are done, and send again.");
+  const orders = { booked_through: booked.value === "" ? null : Number(booked.value), pay_due_by: due.value || null, except: [...exceptions] };
+  booked.value = due.value = "";
+  await follow(call("POST", "send", orders));
+}
+
 function mayEmptyBooks() {
   const names = latest.filter((it) => !it.is_saved && it.attention.some(({ code }) => code === "empty_inbox")).map((it) => it.name);
   return names.length === 0 || confirm(`The inbox of ${names.join(", ")} is empty. Sending empties the book too, and its invoices will count as paid. Is nothing open?`);
@@ -70,7 +91,7 @@ function mayEmptyBooks() {
 
 await start();
 $("look")?.addEventListener("click", begin("look"));
-$("send")?.addEventListener("click", (event) => mayEmptyBooks() && begin("send")(event));
+$("send")?.addEventListener("click", (event) => mayEmptyBooks() && guarded(send)(event));
 setInterval(begin("look"), LOOK_EVERY_MS);
 // A client's own page opens in another tab.
 document.addEventListener("visibilitychange", () => document.hidden || begin("look")(null));

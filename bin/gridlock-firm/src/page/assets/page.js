@@ -9,7 +9,7 @@ import { showPayments } from "./payments.js";
 import { steadily } from "./pointer.js";
 import { start } from "./program.js";
 import { add, change, compareLists, reviews } from "./review.js";
-import { statementRow } from "./statements.js";
+import { monthLinks, statementRow } from "./statements.js";
 
 const OVERVIEW_EVERY_MS = 3000;
 const STANDING_EVERY_MS = 1000;
@@ -282,6 +282,7 @@ const showOverview = inTurn(async () => {
   await showStanding();
   await ifChanged("statements", all, () => {
     fill($("statements"), all.length > 0 ? all.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
+    fill($("months"), monthLinks(all));
     if (review) showBookedQuestion(review.runs_to_book);
   });
 });

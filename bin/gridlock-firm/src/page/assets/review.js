@@ -136,7 +136,7 @@ function fileRow(file) {
     link("Remove", guarded(() => change("DELETE", "file", undefined, file.name))));
 }
 
-function askForColumns({ header, rows, columns, decimal_mark, date_order }) {
+function askForColumns({ header, rows, columns, decimal_mark, date_order, side }) {
   $("decimal-mark").value = decimal_mark ?? "";
   $("date-order").value = date_order ?? "";
   const choices = header.map((name) => el("select", { ariaLabel: name, name },
@@ -150,9 +150,10 @@ function askForColumns({ header, rows, columns, decimal_mark, date_order }) {
     const chosen = choices.filter((choice) => choice.value).map((choice) => [choice.value, choice.name]);
     const columns = Object.fromEntries(chosen);
     if (Object.keys(columns).length < chosen.length) throw new Error("Two columns have the same choice.");
-    await change("POST", "mapping", { columns, header, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value || null });
+    await change("POST", "mapping", { columns, header, side: $("mapping-side").value || null, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value || null });
     $("mapping").close();
   }, $("mapping-alert"));
+  $("mapping-side").value = side ?? "";
   $("mapping-alert").hidden = true;
   $("mapping").showModal();
 }

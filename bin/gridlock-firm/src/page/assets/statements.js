@@ -23,6 +23,12 @@ export function statementRow({ run, summed_from, incomplete, date, setoff, unmat
       unknown > 0 && link(`Not known for ${plural(unknown, "invoice")}`, details)));
 }
 
+/** A link for each month of these statements. */
+export function monthLinks(statements) {
+  const download = (month) => guarded(async () => save(`setoffs-${month}.csv`, "text/csv", await call("GET", "month", undefined, month)));
+  return [...new Set(statements.map(({ date }) => date.slice(0, 7)))].map((month) => link(`All of ${month}`, download(month)));
+}
+
 async function showDetails(run, date, unmatchedCount, unknownCount) {
   const { partners, unmatched, unknown } = await call("GET", "details", undefined, `${run}`);
   const notice = (id) => guarded(async () => save(`notice-${firm.id}-${id}-${run}.txt`, "text/plain", await call("POST", "notice", [run, id])));
