@@ -85,8 +85,9 @@ def trade(seed: int) -> list[Invoice]:
     return invoices
 
 
-def ideal(invoices: list[Invoice]) -> int:
-    cleared = 0
+def ideal(invoices: list[Invoice]) -> list[int]:
+    """What it clears each night."""
+    cleared = []
     for day in DAYS:
         for it in invoices:
             it.credit(day)
@@ -98,7 +99,7 @@ def ideal(invoices: list[Invoice]) -> int:
         assert flow.solve() == flow.OPTIMAL
         for it, arc in zip(debts, arcs, strict=True):
             it.open_cents -= flow.flow(arc)
-        cleared -= flow.optimal_cost()
+        cleared.append(-flow.optimal_cost())
     return cleared
 
 
@@ -156,7 +157,7 @@ class Month:
         self.invoices = invoices
         self.by_number = {number: it for it in invoices for number in (it.typed, it.number)}
         self.day = 0
-        self.cleared = 0
+        self.cleared = [0] * NIGHTS
         self.twice = 0
         self.commands: Counter[int] = Counter()
         """The office's, by day."""
@@ -290,7 +291,7 @@ class Month:
         for lines in ThreadPoolExecutor(4).map(statement, range(FIRMS)):
             for line in (it for it in lines["invoices"] if it["side"] == "payable"):
                 self.settle(self.by_number[line["number"]], line["setoff_cents"])
-                self.cleared += line["setoff_cents"]
+                self.cleared[run - 1] += line["setoff_cents"]
 
     def play(self, drop_out_days: str) -> None:
         self.run("local", "--dir=coop")
@@ -302,7 +303,7 @@ class Month:
                 time.sleep(2)
                 self.work(booked)
                 self.night(booked + 1)
-                print(f"Night {booked + 1}: {euros(self.cleared)} so far, and {self.commands[self.day]} commands today.", flush=True)
+                print(f"Night {booked + 1}: {euros(sum(self.cleared))} so far, and {self.commands[self.day]} commands today.", flush=True)
         finally:
             self.run("local", "--dir=coop", "--stop")
 
@@ -322,7 +323,10 @@ def main() -> None:
     clearable = ideal(trade(args.seed))
     last_pay_day = max(day for day in DAYS if day % WEEK == PAY_DAY)
     late = [it for it in month.invoices if it.is_to_pay(last_pay_day) and not it.in_transit]
-    print(f"{len(month.invoices)} invoices. Cleared {euros(month.cleared)} of {euros(clearable)}: {100 * month.cleared / clearable:.1f}%.")
+    print(f"{len(month.invoices)} invoices.")
+    for first in (0, 1):
+        real, best = sum(month.cleared[first:]), sum(clearable[first:])
+        print(f"From night {first + 1} on, cleared {euros(real)} of {euros(best)}: {100 * real / best:.1f}%.")
     print(f"Settled twice: {euros(month.twice)}. Due and never paid: {len(late)}, for {euros(sum(it.open_cents for it in late))}.")
     print(f"The office's commands: {month.commands.total() / NIGHTS:.1f} a day, and at most {max(month.commands.values())}.")
 

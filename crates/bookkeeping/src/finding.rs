@@ -97,9 +97,11 @@ pub enum Problem {
     #[error("the XML cannot be read: {0}")]
     BadXml(String),
     #[error(
-        "this XML is {0}, and no invoice in UBL or CII, nor a bank statement in camt of version 2 or later"
+        "this XML is {0}, and no invoice in UBL, CII, FatturaPA, KSeF, Facturae or e-SLOG 2, nor a bank statement in camt of version 2 or later"
     )]
     NotAnEInvoice(String),
+    #[error("this is a signed envelope (.p7m). Give the XML that is inside it")]
+    Signed,
     #[error("a quotation mark is never closed, so the rows after it cannot be read")]
     OpenQuote,
     #[error("the row has {found} cells and the header {expected}. Is there a comma outside quotation marks?")]
@@ -315,6 +317,7 @@ impl Problem {
             | Self::TwoInvoices
             | Self::Damaged
             | Self::NotText
+            | Self::Signed
             | Self::NotAnEInvoice(_) => ("unsupported_file", Error),
             Self::Batch => ("batch", Warning),
             Self::MissingPage(_) => ("missing_page", Warning),

@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use serde::Serialize;
 
 use crate::bank::{BankFile, camt};
-use crate::record::{Parties, Reading, identity};
+use crate::record::{Reading, identity};
 use crate::review::Review;
 use crate::settings::key;
 use crate::strangers::Strangers;
@@ -242,11 +242,12 @@ pub fn import_under(
             bank_files.extend(reading.message.map(|message| BankFile { file, name: name.clone(), message }));
             sightings.extend(reading.sighting.map(|it| (file, it)));
             review.reserve(reading.records.len());
+            let mut clues = reading.clues.iter();
             for record in reading.records {
                 let place = at(record.line);
-                if matches!(record.parties, Parties::Document { .. }) {
+                if let Some(clues) = clues.next() {
                     first_einvoice.get_or_insert_with(|| place.clone());
-                    review.learn(&record, &reading.clues);
+                    review.learn(&record, clues);
                 }
                 review.consider(record, file, &place);
             }

@@ -1,6 +1,7 @@
 //! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
 //! the statements that it books. It reads CSV and XLSX exports, and e-invoices in the two syntaxes of EN 16931
-//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). Credit notes and bank statements in camt.053 become [`Evidence`].
+//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD), or in FatturaPA, KSeF, Facturae or e-SLOG.
+//! Credit notes and bank statements in camt.053 become [`Evidence`].
 //! It writes CSV, JSON, HTML, camt.053 and OFX, and reads and writes payment runs in pain.001. It uses no cryptography and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more

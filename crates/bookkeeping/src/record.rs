@@ -30,8 +30,8 @@ pub(crate) struct Reading {
     pub records: Vec<Record>,
     /// If it is a bank's.
     pub message: Option<Message>,
-    /// Of an e-invoice's seller and buyer.
-    pub clues: [Clues; 2],
+    /// For each record of an e-invoice, those of its seller and its buyer.
+    pub clues: Vec<[Clues; 2]>,
     /// Of an e-invoice that may lower earlier ones.
     pub sighting: Option<Sighting>,
     /// Each with its line.

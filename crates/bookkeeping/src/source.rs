@@ -97,9 +97,9 @@ impl Source {
         Self { name: name.into(), bytes, side: None }
     }
 
-    /// Whether a name is that of a PDF or of XML. Such a file holds one invoice at most.
+    /// Whether a name is that of a PDF or of XML, signed or not. Such a file is no list of open items.
     pub fn is_name_of_einvoice(name: &str) -> bool {
-        [".pdf", ".xml"].iter().any(|it| name.to_lowercase().ends_with(it))
+        [".pdf", ".xml", ".xsig", ".p7m"].iter().any(|it| name.to_lowercase().ends_with(it))
     }
 
     /// Whether a file or a folder of this name is one that a system or a program keeps for itself, or has not finished
@@ -176,6 +176,7 @@ impl Source {
         let is_named_as_einvoice = Self::is_name_of_einvoice(&self.name);
         match self.bytes.as_slice() {
             bytes if bytes.len() > MAX_FILE_BYTES => Err((1, Problem::TooBig)),
+            _ if self.name.to_lowercase().ends_with(".p7m") => Err((1, Problem::Signed)),
             [b'P', b'K', 3, 4, ..] if is_named_as_einvoice => Err((1, Problem::Damaged)),
             [b'P', b'K', 3, 4, ..] => {
                 workbook::sheets(&self.bytes).map(Content::Workbook).map_err(|problem| (1, problem))

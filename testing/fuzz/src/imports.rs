@@ -4,7 +4,9 @@ use std::io::{Cursor, Write};
 use std::time::{Duration, Instant};
 
 use gridlock_book::{Book, Line, Padding, normalise_firm_id, normalise_number};
-use gridlock_bookkeeping::{Firm, Heading, Item, Settings, Source, Statement, import, read_contacts};
+use gridlock_bookkeeping::{
+    Firm, Heading, Item, Proposal, Settings, Source, Statement, import, read_contacts,
+};
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
 use self::writers::{factur_x, pdf, workbook_of};
@@ -79,10 +81,66 @@ pub const EINVOICE: Target = Target {
     seeds: || {
         let invoice = writers::UBL.split_once("?>").unwrap().1;
         let envelope = format!("<StandardBusinessDocument>{invoice}</StandardBusinessDocument>");
-        [fixtures!["credit-note.xml", "einvoices/cii.xml", "einvoices/ubl.xml"], vec![envelope.into()]]
-            .concat()
+        let national = fixtures![
+            "national/eslog.xml",
+            "national/facturae.xml",
+            "national/fatturapa.xml",
+            "national/ksef.xml"
+        ];
+        [
+            fixtures!["credit-note.xml", "einvoices/cii.xml", "einvoices/ubl.xml"],
+            national,
+            vec![envelope.into()],
+        ]
+        .concat()
     },
     run: read_file,
+    memory: (4, 200),
+};
+
+/// A ledger's payment proposal. What is written of it has no more than it had, and can be read again.
+pub const PROPOSAL: Target = Target {
+    name: "proposal",
+    seeds: || {
+        let transfer = |payee, remittance| {
+            format!(
+                "<CdtTrfTxInf><Amt><InstdAmt Ccy='EUR'>12.50</InstdAmt></Amt><Cdtr><Nm>{payee}</Nm></Cdtr><RmtInf>{remittance}</RmtInf></CdtTrfTxInf>"
+            )
+        };
+        let structured = "<Strd><RfrdDocInf><Nb>7</Nb></RfrdDocInf><RfrdDocAmt><RmtdAmt>12.50</RmtdAmt></RfrdDocAmt></Strd>";
+        let transfers = [
+            transfer("Miller", "<Ustrd>INV-42</Ustrd>"),
+            transfer("Miller", structured),
+            transfer("Other", ""),
+        ]
+        .concat();
+        let sums = "<NbOfTxs>3</NbOfTxs><CtrlSum>37.50</CtrlSum>";
+        vec![format!("<Document><CstmrCdtTrfInitn><GrpHdr>{sums}</GrpHdr><PmtInf>{sums}{transfers}</PmtInf></CstmrCdtTrfInitn></Document>").into()]
+    },
+    run: |input| {
+        let settings: Settings = serde_json::from_str(SETTINGS).unwrap();
+        let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+        let list = Source::new(
+            "open.csv",
+            "side,counterparty,number,amount\npayable,DE811111111,INV-42,12.50".into(),
+        );
+        let items = import(&[list], firm, &settings).items;
+        let read = |bytes: &[u8]| {
+            Proposal::read(
+                &Source::new("run.xml", bytes.into()),
+                "EUR",
+                &[(&items[0].invoice, 250)],
+                &Default::default(),
+                &settings,
+            )
+        };
+        let Ok(proposal) = read(input) else { return };
+        let (file, mut amounts) = proposal.rewrite(|bill| bill.cents / 2);
+        assert!(proposal.transfers.iter().zip(&amounts).all(|(it, &cents)| cents <= it.cents));
+        amounts.retain(|&cents| cents > 0);
+        let written = file.map(|it| read(it.as_bytes()).unwrap().transfers).unwrap_or_default();
+        assert_eq!(Vec::from_iter(written.iter().map(|it| it.cents)), amounts);
+    },
     memory: (4, 200),
 };
 

@@ -61,6 +61,7 @@ const TARGETS: &[Target] = &[
     imports::TABLE,
     imports::EINVOICE,
     imports::BANK_STATEMENT,
+    imports::PROPOSAL,
     imports::WORKBOOK,
     imports::SHEET,
     imports::PDF,

@@ -1,0 +1,182 @@
+//! The national formats of e-invoices. Each fixture is a bill of 1,220.00, with only the elements that are read.
+
+use gridlock_book::Side;
+use gridlock_bookkeeping::{EvidenceKind, Firm, Import, Settings, Source, import};
+
+/// A fixture, with the ids of its seller and its buyer.
+struct Format(&'static str, [&'static str; 2]);
+
+const FATTURAPA: Format =
+    Format(include_str!("fixtures/national/fatturapa.xml"), ["IT11111111115", "IT22222222220"]);
+const KSEF: Format = Format(include_str!("fixtures/national/ksef.xml"), ["PL1111111111", "PL2222222222"]);
+const FACTURAE: Format =
+    Format(include_str!("fixtures/national/facturae.xml"), ["ESB11111119", "ESB22222228"]);
+const ESLOG: Format = Format(include_str!("fixtures/national/eslog.xml"), ["SI11111119", "SI22222227"]);
+
+fn imported(name: &str, file: &str, id: &str) -> Import {
+    let firm = Firm { id, currency: "EUR", is_outsider: &|_| false };
+    import(&[Source::new(name, file.into())], firm, &Settings::default())
+}
+
+impl Format {
+    /// What its buyer makes of it after these replacements: each bill's euros, each note's, and why anything is left out.
+    #[track_caller]
+    fn with(&self, replacements: &[(&str, &str)]) -> String {
+        let replace = |file: String, (old, new): &(&str, &str)| {
+            assert!(file.contains(old), "{old}");
+            file.replacen(old, new, 1)
+        };
+        let import = imported("bill.xml", &replacements.iter().fold(self.0.to_owned(), replace), self.1[1]);
+        let collected = if import.payees.values().any(|it| it.is_collected) { " collected" } else { "" };
+        let bills = import
+            .items
+            .iter()
+            .map(|it| format!("{} due {}{collected}", it.invoice.amount_cents / 100, it.invoice.due));
+        let notes = import
+            .evidence
+            .iter()
+            .filter(|it| it.kind == EvidenceKind::Note)
+            .map(|it| format!("note of {:?} on {}", it.cents.map(|it| it / 100), it.numbers.join(" ")));
+        let codes = import.findings.iter().map(|it| it.problem.code()).filter(|it| *it != "payments_unknown");
+        Vec::from_iter(bills.chain(notes).chain(codes.map(str::to_owned))).join(", ")
+    }
+}
+
+#[test]
+fn both_firms_read_the_same_invoice_and_the_buyer_its_account() {
+    for (Format(file, ids), number) in
+        [(FATTURAPA, "41/A"), (KSEF, "41/A"), (FACTURAE, "A-41"), (ESLOG, "41/A")]
+    {
+        for (side, own, other) in [(Side::Receivable, ids[0], ids[1]), (Side::Payable, ids[1], ids[0])] {
+            let import = imported("bill.xml", file, own);
+            let [item] = &import.items[..] else { panic!("{own}: {:?}", import.findings) };
+            let it = &item.invoice;
+            assert_eq!(
+                (it.side, &*it.counterparty, &*it.number, it.amount_cents),
+                (side, other, number, 122_000)
+            );
+            assert_eq!([&it.issued, &it.due], ["2027-01-04", "2027-02-03"]);
+            assert!(item.is_as_issued && import.files[0].is_einvoice() && !it.name.is_empty());
+        }
+        let payees = imported("bill.xml", file, ids[1]).payees;
+        assert_eq!(payees.values().next().unwrap().accounts[0][..2], ids[0][..2]);
+    }
+}
+
+#[test]
+fn fatturapa_has_the_least_that_its_total_and_its_payments_leave() {
+    let total = |euros| format!("</Numero><ImportoTotaleDocumento>{euros}.00</ImportoTotaleDocumento>");
+    let no_amount = ("<ImportoPagamento>1220.00</ImportoPagamento>", "");
+    let withholding =
+        ("</Data>", "</Data><DatiRitenuta><ImportoRitenuta>200.00</ImportoRitenuta></DatiRitenuta>");
+    assert_eq!(FATTURAPA.with(&[no_amount]), "1220 due 2027-02-03");
+    assert_eq!(FATTURAPA.with(&[(">1220.00<", ">900.00<")]), "900 due 2027-02-03");
+    assert_eq!(FATTURAPA.with(&[(">I<", ">S<"), ("</Numero>", &total(1220))]), "1000 due 2027-02-03");
+    for stated in [1220, 1020] {
+        assert_eq!(
+            FATTURAPA.with(&[withholding, no_amount, ("</Numero>", &total(stated))]),
+            "1020 due 2027-02-03"
+        );
+    }
+    assert_eq!(FATTURAPA.with(&[("MP05", "MP22")]), "settled");
+}
+
+#[test]
+fn fatturapa_has_lots_credit_notes_terms_and_documents_for_the_tax_office() {
+    let body = &FATTURAPA.0[FATTURAPA.0.find("<FatturaElettronicaBody>").unwrap()..].replace("41/A", "42/A");
+    let second = body.replace("2027-02-03", "2027-03-03");
+    assert_eq!(
+        FATTURAPA.with(&[("</p:FatturaElettronica>", &second)]),
+        "1220 due 2027-02-03, 1220 due 2027-03-03"
+    );
+    let earlier = (
+        "</DatiGenerali>",
+        "<DatiFattureCollegate><IdDocumento>40</IdDocumento></DatiFattureCollegate></DatiGenerali>",
+    );
+    assert_eq!(
+        FATTURAPA.with(&[("TD24", "TD04"), earlier, (">1220.00<", ">0.00<")]),
+        "note of Some(1220) on 40, credit_note"
+    );
+    assert_eq!(FATTURAPA.with(&[("TD24", "TD17"), earlier]), "not_an_invoice");
+    assert_eq!(FATTURAPA.with(&[("TD24", "TD99")]), "unknown_meaning");
+    let days = (
+        "<DataScadenzaPagamento>2027-02-03</DataScadenzaPagamento>",
+        "<GiorniTerminiPagamento>10</GiorniTerminiPagamento>",
+    );
+    assert_eq!(FATTURAPA.with(&[days, ("MP05", "MP12")]), "1220 due 2027-01-14 collected");
+    assert_eq!(FATTURAPA.with(&[(days.0, ""), ("MP05", "MP08")]), "unclear_text");
+    assert_eq!(
+        FATTURAPA.with(&[("<IBAN>", "<Beneficiario>Mulino</Beneficiario><IBAN>")]),
+        "1220 due 2027-02-03"
+    );
+    assert_eq!(FATTURAPA.with(&[("<IBAN>", "<Beneficiario>Factor SPA</Beneficiario><IBAN>")]), "assigned");
+    assert_eq!(FATTURAPA.with(&[("</Numero>", "</Numero><Numero>7</Numero>")]), "ambiguous");
+    let signed = imported("bill.xml.p7m", "0\u{82}", FATTURAPA.1[1]);
+    assert!(signed.findings[0].to_string().contains("signed envelope"));
+}
+
+#[test]
+fn ksef_says_what_is_paid_and_corrects_by_the_difference() {
+    let paying = |words: &str| KSEF.with(&[("<Platnosc>", &format!("<Platnosc>{words}"))]);
+    assert_eq!(paying("<Zaplacono>1</Zaplacono>"), "settled");
+    assert_eq!(
+        paying("<ZaplataCzesciowa><KwotaZaplatyCzesciowej>220</KwotaZaplatyCzesciowej></ZaplataCzesciowa>"),
+        "1000 due 2027-02-03"
+    );
+    assert_eq!(paying("<RachunekBankowyFaktora><NrRB>1</NrRB></RachunekBankowyFaktora>"), "assigned");
+    assert_eq!(
+        KSEF.with(&[("<Platnosc>", "<Rozliczenie><DoZaplaty>700</DoZaplaty></Rozliczenie><Platnosc>")]),
+        "700 due 2027-02-03"
+    );
+    assert_eq!(
+        KSEF.with(&[("<Platnosc>", "<Rozliczenie><DoRozliczenia>5</DoRozliczenia></Rozliczenie><Platnosc>")]),
+        "settled"
+    );
+    assert_eq!(KSEF.with(&[("<Fa>", "<Podmiot3><Rola>4</Rola></Podmiot3><Fa>")]), "not_an_invoice");
+    assert_eq!(KSEF.with(&[(">VAT<", ">ZAL<"), ("<Termin>2027-02-03</Termin>", "")]), "unclear_text");
+    let correcting = (
+        ">VAT</RodzajFaktury>",
+        ">KOR</RodzajFaktury><DaneFaKorygowanej><NrFaKorygowanej>40</NrFaKorygowanej></DaneFaKorygowanej>",
+    );
+    assert_eq!(KSEF.with(&[correcting, (">1220<", ">-200<")]), "note of Some(200) on 40, credit_note");
+    assert_eq!(KSEF.with(&[correcting]), "note of None on 40, correction");
+    let split = imported("bill.xml", &KSEF.0.replace("<P_18A>2", "<P_18A>1"), KSEF.1[1]);
+    assert!(split.payees.values().all(|it| it.accounts.is_empty()));
+}
+
+#[test]
+fn facturae_names_invoices_with_their_series() {
+    let correcting = (
+        ">OO</InvoiceClass>",
+        ">OR</InvoiceClass><Corrective><InvoiceNumber>40</InvoiceNumber><InvoiceSeriesCode>A</InvoiceSeriesCode></Corrective>",
+    );
+    assert_eq!(
+        FACTURAE.with(&[correcting, (">1220.00<", ">-200.00<")]),
+        "note of Some(200) on A40, credit_note"
+    );
+    assert_eq!(FACTURAE.with(&[correcting]), "note of None on A40, correction");
+    assert_eq!(FACTURAE.with(&[(">OO<", ">OC<")]), "unknown_meaning");
+    assert_eq!(
+        FACTURAE.with(&[(">04<", ">02<"), (">1220.00<", ">1220.00000000<")]),
+        "1220 due 2027-02-03 collected"
+    );
+    assert_eq!(FACTURAE.with(&[("</FileHeader>", "<FactoringAssignmentData/></FileHeader>")]), "assigned");
+}
+
+#[test]
+fn eslog_has_the_codes_of_the_standard_and_a_way_of_payment() {
+    assert_eq!(
+        ESLOG.with(&[(">380<", ">381<"), (">PQ<", ">OI<"), ("SI0020270041", "40")]),
+        "note of Some(1320) on 40, credit_note"
+    );
+    assert_eq!(ESLOG.with(&[(">0<", ">1<")]), "1220 due 2027-02-03 collected");
+    assert_eq!(ESLOG.with(&[(">0<", ">2<")]), "unclear_text");
+    let payee = |name| {
+        format!(
+            "<G_SG2><S_NAD><D_3035>PE</D_3035><C_C080><D_3036>{name}</D_3036></C_C080></S_NAD></G_SG2><G_SG7>"
+        )
+    };
+    assert_eq!(ESLOG.with(&[("<G_SG7>", &payee("Mlin"))]), "1220 due 2027-02-03");
+    assert_eq!(ESLOG.with(&[("<G_SG7>", &payee("Faktor d.d."))]), "assigned");
+    assert_eq!(ESLOG.with(&[(">388<", ">9<")]), "ambiguous");
+}
