@@ -2,10 +2,10 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use gridlock_book::{Day, Invoice, Line, Told};
 use gridlock_bookkeeping::Reason;
-use gridlock_client::rules::Key;
+use gridlock_client::rules::{Change, Choosing, Key};
 use gridlock_client::{Firm, Statement};
 use gridlock_protocol::{BookId, date_of, day_of};
 use jiff::civil::Date;
@@ -15,6 +15,23 @@ use crate::failure::Failure;
 use crate::session::Session;
 
 impl Session {
+    /// Puts new choices in the queue, unless they would leave a bill no day on which to take part.
+    pub fn choose(&self, choosing: Choosing, due_within: Option<Option<u16>>) -> Result<()> {
+        let sheet = self.firm.sheet()?;
+        let limits =
+            due_within.unwrap_or(sheet.due_within_days).zip(choosing.over(sheet.choices).days_before_paying);
+        if let Some((within, before)) = limits.filter(|(within, before)| within <= before) {
+            let message = format!(
+                "a bill that waits until {within} days before it is due, and drops out {before} before, would never take part"
+            );
+            bail!(Failure::new("bad_setting", message));
+        }
+        if choosing != Choosing::default() || due_within.is_none() {
+            self.firm.enqueue(Change::Choose(choosing))?;
+        }
+        Ok(due_within.map_or(Ok(()), |days| self.firm.enqueue(Change::DueWithin(days)))?)
+    }
+
     /// Refuses a day that cannot be stored, and one so long ago that it would keep nothing out.
     pub fn pay_day(&self, date: Date) -> Result<Day> {
         let day = day_of(date);

@@ -196,6 +196,7 @@ fn changes() -> Vec<Change> {
         Change::Withdraw(Which::only(key)),
         Change::Pay(Paying { bills: vec![Bill { key, cents: Some(5) }], booked: None, request: Some(1) }),
         Change::CancelPaymentRun(1),
+        Change::DueWithin(Some(14)),
         Change::Confirm(Confirmation { open_cents: vec![(key, 5)], revision: 1, ..Confirmation::default() }),
         Change::Undo(Which::All),
         Change::PayDay(Which::with("F1", Some("17"), Some(Side::Payable)), Some(Day(20_000))),

@@ -219,10 +219,10 @@ class Firm:
             _warn(sentence)
         return report
 
-    def choose(self, book_stands_days=None, drop_out_days=None, tell_partners=None):
+    def choose(self, book_stands_days=None, drop_out_days=None, tell_partners=None, bills_due_within: int | str | None = None):
         """For how long invoices take part, and whether partners are told of them. None keeps a choice, and "off" ends a limit."""
         tell = None if tell_partners is None else "yes" if tell_partners else "no"
-        return self.run("choose", book_stands_days=book_stands_days, drop_out_days=drop_out_days, tell_partners=tell)
+        return self.run("choose", book_stands_days=book_stands_days, drop_out_days=drop_out_days, tell_partners=tell, bills_due_within=bills_due_within)
 
     def pay_day(self, counterparty, number, date, side=None):
         """Says when an invoice will be paid, so that it drops out before. None takes that back. Give `side` if both firms have used the number."""

@@ -1,10 +1,10 @@
 //! What a firm chooses about its invoices' part in the runs.
 
 use anyhow::{Context, Result, ensure};
-use gridlock_client::rules::{Change, Choosing, OFFER_DAYS};
-use gridlock_client::{Choices, Error};
+use gridlock_client::Error;
+use gridlock_client::rules::{Choosing, OFFER_DAYS, Sheet};
 use gridlock_protocol::Refusal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::saving::{Told, account, save};
 use super::{Output, count};
@@ -23,6 +23,10 @@ pub struct Choose {
     /// choose `off`: bills then stay in until they are paid, but for e-invoices that are collected by direct debit.
     #[arg(long, value_name = "DAYS|off", value_parser = days)]
     drop_out_days: Option<Days>,
+    /// A bill takes part only once it is due within so many days, so that your cash comes in first. Less is then set off.
+    /// It must be more than the days by which bills drop out. `off` is the default.
+    #[arg(long, value_name = "DAYS|off", value_parser = days)]
+    bills_due_within: Option<Days>,
     /// Let each partner learn whether you have listed its invoices, and at its amounts. Your own statements then
     /// say why an invoice did not take part, as far as partners choose the same.
     #[arg(long, value_name = "yes|no", value_parser = ["yes", "no"])]
@@ -49,21 +53,23 @@ pub async fn choose(session: &Session, args: Choose, out: &Output) -> Result<()>
             Failure::new("bad_setting", "the charter does not let firms tell each other of their invoices");
         ensure!(firm.charter().terms().gives_reasons, refusal);
     }
-    let is_named = choosing != Choosing::default();
+    let due_within = args.bills_due_within.map(|days| days.0);
+    let is_named = choosing != Choosing::default() || due_within.is_some();
     if is_named {
-        firm.enqueue(Change::Choose(choosing))?;
+        session.choose(choosing, due_within)?;
     } else {
         firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
     }
     if !is_named || !has_a_book(session, out).await.context("your choices are kept here, but not saved")? {
-        return out.print(json!({"choices": firm.choices()?}), describe(firm.choices()?));
+        let (report, text) = describe(&firm.sheet()?);
+        return out.print(report, text);
     }
     let sent = save(session, out).await.context("your choices are kept here")?;
-    let choices = firm.choices()?;
+    let (report, text) = describe(&firm.sheet()?);
     if !out.json {
-        out.print((), describe(choices))?;
+        out.print((), text)?;
     }
-    Told::of(session, &sent, json!({"choices": choices}), false)?.print(session, None, out)
+    Told::of(session, &sent, report, false)?.print(session, None, out)
 }
 
 /// Another computer may have saved one, unless five servers say otherwise or the firm is not enrolled.
@@ -77,14 +83,18 @@ async fn has_a_book(session: &Session, out: &Output) -> Result<bool, Error> {
     }
 }
 
-fn describe(choices: Choices) -> String {
+fn describe(&Sheet { choices, due_within_days, .. }: &Sheet) -> (Value, String) {
     let stands = count(choices.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS).into(), "day");
     let drops = match choices.days_before_paying {
         Some(days) => format!("A bill's last run is {} before it is due.", count(days.max(1).into(), "day")),
         None => "Bills do not drop out before they are due.".into(),
     };
     let tells = if choices.tells_partners { "are" } else { "are not" };
-    format!(
-        "Your invoices take part for {stands} from the date of their file.\n{drops}\nPartners {tells} told whether you have listed their invoices."
-    )
+    let waits = due_within_days
+        .map(|days| format!(" Bills wait until they are due within {}.", count(days.into(), "day")));
+    let waits = waits.unwrap_or_default();
+    let text = format!(
+        "Your invoices take part for {stands} from the date of their file.\n{drops}{waits}\nPartners {tells} told whether you have listed their invoices."
+    );
+    (json!({"choices": choices, "due_within_days": due_within_days}), text)
 }

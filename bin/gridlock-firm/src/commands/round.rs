@@ -217,10 +217,19 @@ impl Round<'_> {
         let has_files = self.done.sent.is_some();
         if session.firm.has_unsaved_changes()?
             || (has_files && account.is_some_and(Firm::was_sent_during_a_run))
+            || (has_files && self.bills_may_have_come_due(account)?)
         {
             self.sent = Some((self.save(account).await?, report));
         }
         queued
+    }
+
+    /// Only a new book lets those in. One is sent for every run, or servers would see when bills are due.
+    fn bills_may_have_come_due(&self, account: Option<&Account>) -> Result<bool> {
+        let firm = &self.session.firm;
+        let saved_for = firm.first_and_last_receipts()?.map(|[_, last]| last.admission.run);
+        let is_for_an_earlier_run = saved_for.zip(account).is_some_and(|(run, it)| run < it.open_run);
+        Ok(is_for_an_earlier_run && firm.sheet()?.due_within_days.is_some())
     }
 
     /// Refused files can only close, so a firm's first ones would make an empty book. Evidence is kept for later ones.

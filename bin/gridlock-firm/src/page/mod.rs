@@ -225,6 +225,7 @@ impl App {
             "hides_members": charter.hides_members(),
             "gives_reasons": terms.gives_reasons,
             "choices": sheet.choices,
+            "due_within_days": sheet.due_within_days,
             "hides_partners": sheet.padding.hide_partners,
         }))
     }

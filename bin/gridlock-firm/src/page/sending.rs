@@ -38,6 +38,13 @@ pub struct Order {
     as_stated: bool,
 }
 
+#[derive(Deserialize)]
+pub struct Chosen {
+    #[serde(flatten)]
+    choices: Choices,
+    due_within_days: Option<u16>,
+}
+
 #[derive(Clone, Default, Serialize)]
 pub struct Progress {
     pub is_sending: bool,
@@ -213,14 +220,22 @@ impl App {
     }
 
     /// Answers whether a book is being sent for it.
-    pub async fn choose(self: &Arc<Self>, choices: Choices) -> Result<Value> {
+    pub async fn choose(self: &Arc<Self>, Chosen { choices, due_within_days }: Chosen) -> Result<Value> {
         let firm = &self.session.firm;
         // The whole form comes, and another computer may have changed the rest of it.
-        let change = Change::Choose(firm.choices()?.changes_to(choices));
+        let sheet = firm.sheet()?;
+        let (choosing, due_within) = (
+            sheet.choices.changes_to(choices),
+            Some(due_within_days).filter(|&it| it != sheet.due_within_days),
+        );
         if firm.saved_book()?.is_some() || firm.has_unsaved_changes()? {
-            return self.edit(change, "your choices".into()).await.map(|_| true.into());
+            let enqueue = |session: &Session, progress: &mut Progress| {
+                progress.add("your choices".into());
+                session.choose(choosing, due_within)
+            };
+            return self.start(enqueue).await.map(|_| true.into());
         }
-        self.folder.open()?.firm.enqueue(change)?;
+        self.folder.open()?.choose(choosing, due_within)?;
         // Another computer may have saved one.
         let has_a_book = match firm.clone().with_timeout(TIMEOUT).account().await {
             Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => false,

@@ -159,6 +159,27 @@ fn a_direct_debit_is_in_no_run_and_drops_out_although_other_bills_stay_in() {
 }
 
 #[test]
+fn a_firm_can_keep_its_bills_out_until_they_are_nearly_due() {
+    let a = Desk::new();
+    assert_eq!(a.error_of("choose --bills-due-within 7"), "bad_setting");
+    a.run("choose --bills-due-within 14");
+    issue(&a, "41=10 >7=70", 16, "");
+    issue(&a, "42=20", 14, "");
+    for (night, offer) in ["42=20 >7=70", "42=20 >7=70", "41=10 42=20 >7=70"].into_iter().enumerate() {
+        a.watch("inbox");
+        a.watch("inbox");
+        assert_eq!((&*a.offer(), books_sent(&a)), (offer, night as u64 + 1));
+        assert_eq!(a.run("status")["attention"], Value::Array(Vec::new()));
+        a.night("");
+    }
+    issue(&a, "43=30", 25, "");
+    assert_eq!(a.run("send inbox")["owed"]["payables"]["amount_cents"], 6000);
+    assert_eq!(a.offered("43"), 0);
+    a.another("laptop").run("choose --bills-due-within off");
+    assert_eq!(a.offered("43"), 30);
+}
+
+#[test]
 fn a_proposal_is_lowered_in_place_and_its_other_transfers_pass() {
     let a = after_a_setoff();
     let proposed =

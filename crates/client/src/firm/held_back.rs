@@ -25,6 +25,10 @@ impl HeldBack {
         Self { invoice: invoice.clone(), run, reason, doubt }
     }
 
+    pub(super) fn needs_telling(&self) -> bool {
+        self.reason != Reason::NotDue
+    }
+
     /// Whether only a confirmation with an amount lifts it.
     pub fn needs_open(&self) -> bool {
         Hold { reason: self.reason, run: self.run, doubt: self.doubt }.needs_open()
@@ -81,6 +85,7 @@ impl fmt::Display for HeldBack {
                 "may have been set off in runs up to {run}, whose statements are erased or unreadable. Agree the open \
                  amounts with your partners, and send them from your accounts as booked through run {run} or later"
             ),
+            Reason::NotDue => write!(f, "is kept out until it is nearly due, as you have chosen"),
             Reason::MissingBook => write!(
                 f,
                 "may be set off in run {run} by a book from another computer. Send again when that run is published"

@@ -85,7 +85,7 @@ impl Firm {
         let base = self.newest()?.map_or(0, |newest| newest.sequence);
         let is_pressing = match change {
             Change::Pad(_) => false,
-            Change::Choose(_) => base > 0,
+            Change::Choose(_) | Change::DueWithin(_) => base > 0,
             _ => true,
         };
         let entry = self.write_entry(change, base, is_pressing)?;

@@ -176,9 +176,9 @@ impl View {
         (open().count(), accounts.into_iter().map(net).fold(0, u64::saturating_add))
     }
 
-    /// Each invoice that offers less than it shows.
+    /// Each invoice that offers less than it shows, unless it only is not due.
     pub fn held_back(&self) -> Vec<HeldBack> {
-        self.lines.iter().filter_map(|line| line.held_back.clone()).collect()
+        self.lines.iter().filter_map(|line| line.held_back.clone()).filter(HeldBack::needs_telling).collect()
     }
 
     /// The lines for which a confirmation is due.
@@ -410,14 +410,14 @@ impl Firm {
             .collect())
     }
 
-    /// Each invoice for which a book that is here offers less than is open.
+    /// Each invoice for which a book that is here offers less than is open, unless it only is not due.
     pub fn held_back(&self, book: BookId) -> Result<Vec<HeldBack>, Error> {
         let book = self.open_book(book)?;
         if book.remarks.values().all(|remark| remark.held_back.is_none()) {
             return Ok(Vec::new());
         }
         let held_back = |(key, invoice, _)| Some(HeldBack::new(invoice, book.remarks.get(&key)?.held_back?));
-        Ok(book.sheet.listed().into_iter().filter_map(held_back).collect())
+        Ok(book.sheet.listed().into_iter().filter_map(held_back).filter(HeldBack::needs_telling).collect())
     }
 
     /// Whether this book is here and its seeds come from the firm's present key. If not, it may be a thief's.

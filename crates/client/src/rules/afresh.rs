@@ -31,6 +31,7 @@ impl Sheet {
     /// becomes a withdrawal, and a person can undo it all.
     pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {
         self.choices = self.choices.at_least_as_strict_as(other.choices);
+        self.due_within_days = self.due_within_days.into_iter().chain(other.due_within_days).min();
         self.padding = hiding_more(self.padding, other.padding);
         let is_recent = |day: Day| today.0 <= day.0.saturating_add(OFFER_DAYS);
         for (&key, theirs) in &other.rows {

@@ -82,6 +82,13 @@ impl Sheet {
                 self.moving_last_days(given_ms, facts, |sheet| sheet.choices = choices);
                 Ok(0)
             }
+            Change::DueWithin(days) => {
+                if is_overtaken && days.unwrap_or(u16::MAX) > self.due_within_days.unwrap_or(u16::MAX) {
+                    return Err(Rejection::Overtaken);
+                }
+                self.due_within_days = days;
+                Ok(0)
+            }
             Change::Pad(padding) => {
                 self.padding = if is_overtaken { hiding_more(padding, self.padding) } else { padding };
                 Ok(0)

@@ -35,6 +35,8 @@ pub enum Change {
     Migrate(Box<Sheet>),
     /// Say that the [payment run](super::PaymentRun) with this number was not carried out.
     CancelPaymentRun(u32),
+    /// See [`Sheet::due_within_days`].
+    DueWithin(Option<u16>),
 }
 
 /// A person's word on what they were shown.

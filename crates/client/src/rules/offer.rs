@@ -18,7 +18,7 @@ use gridlock_book::{Day, FirmTag, MAX_AMOUNT_CENTS, Side};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Closed, Doubt, Facts, Key, Row, Sheet};
+use super::{Closed, Doubt, Facts, Key, Row, Sheet, parse_day};
 
 /// What a sheet brings to a book.
 #[derive(Clone, Debug, Default)]
@@ -97,6 +97,8 @@ pub enum Reason {
     MissingStatement,
     /// A run is in progress with a book that is not here.
     MissingBook,
+    /// It is not [due soon enough](Sheet::due_within_days). That is the firm's wish, and needs no attention.
+    NotDue,
 }
 
 impl Reason {
@@ -108,7 +110,10 @@ impl Reason {
     /// Whether it waits for a confirmation. The others are out, or bounded by their accounts and the runs.
     pub fn is_confirmable(self) -> bool {
         !self.is_final()
-            && !matches!(self, Self::Raised | Self::Shortfall | Self::MissingStatement | Self::MissingBook)
+            && !matches!(
+                self,
+                Self::Raised | Self::Shortfall | Self::MissingStatement | Self::MissingBook | Self::NotDue
+            )
     }
 }
 
@@ -242,6 +247,7 @@ impl<'a> Reckoning<'a> {
             _ if last_day.is_none() || (cents > 0 && self.needs_a_new_word(row)) => {
                 (Reason::AwaitsFiles, RunId(0))
             }
+            _ if left_cents > 0 && self.is_not_due(row) => (Reason::NotDue, RunId(0)),
             _ => {
                 let raised = last.filter(|_| cents > left_cents);
                 let held_back = raised.map(|it| Hold { reason: Reason::Raised, run: it.run, doubt: None });
@@ -254,6 +260,13 @@ impl<'a> Reckoning<'a> {
             }
         };
         Offered { cents: 0, left_cents, last_day: Day(0), held_back: Some(Hold { reason, run, doubt }) }
+    }
+
+    fn is_not_due(&self, row: &Row) -> bool {
+        let Some(days) = self.sheet.due_within_days else { return false };
+        let bill = row.invoice.as_ref().filter(|it| it.side == Side::Payable);
+        let due = bill.and_then(|it| row.pay_day.or(parse_day(&it.due)));
+        due.is_some_and(|due| due.0 > self.facts.now.day.0.saturating_add(days))
     }
 
     /// Whether it fails to add up only for want of the firm's word that its last setoff is booked.

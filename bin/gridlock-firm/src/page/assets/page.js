@@ -202,7 +202,7 @@ async function choose() {
   say("quiet", "Not saved yet…");
   try {
     await showFirm();
-    const isUnderWay = await queue("choices", { stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked });
+    const isUnderWay = await queue("choices", { stands_days: days("stands-days"), days_before_paying: days("drop-days"), due_within_days: days("due-within"), tells_partners: $("tell").checked });
     await showFirm();
     await follow();
     isSaved = !isUnderWay || hasSucceeded(standing.progress);
@@ -236,7 +236,7 @@ async function showFirm() {
 function showChoices() {
   const { stands_days, days_before_paying, tells_partners } = firm.choices;
   const fields = [["hide", "checked", firm.hides_partners], ["stands-days", "value", `${stands_days === null ? "" : Math.min(stands_days, $("stands-days").max)}`],
-    ["drop-days", "value", `${days_before_paying ?? ""}`], ["tell", "checked", tells_partners]];
+    ["drop-days", "value", `${days_before_paying ?? ""}`], ["due-within", "value", `${firm.due_within_days ?? ""}`], ["tell", "checked", tells_partners]];
   for (const [id, property, chosen] of fields) {
     if (!shownChoices.has(id) || $(id)[property] === shownChoices.get(id)) $(id)[property] = chosen;
     shownChoices.set(id, chosen);
