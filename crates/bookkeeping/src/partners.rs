@@ -111,7 +111,10 @@ impl Partners {
 }
 
 fn without_legal_form(name: &str) -> String {
-    name.split([' ', ',']).map(key).filter(|word| !LEGAL_FORMS.has_exactly(word)).collect()
+    name.split(|it: char| it.is_whitespace() || it == ',')
+        .map(key)
+        .filter(|word| !LEGAL_FORMS.has_exactly(word))
+        .collect()
 }
 
 /// An account or a reference without its leading zeros, and without the `RF` and check digits of ISO 11649.

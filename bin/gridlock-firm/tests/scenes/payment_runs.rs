@@ -231,6 +231,16 @@ fn a_transfer_is_paid_only_if_its_text_and_its_amount_show_its_bills() {
 }
 
 #[test]
+fn a_payee_is_known_by_the_name_in_the_book_whatever_its_spaces_and_legal_form() {
+    let a = Desk::new();
+    a.write("open.csv", "side,counterparty,name,number,amount\npayable,B,Old Mill GmbH,RE1,70.00\n");
+    a.run("send open.csv");
+    propose(&a, "M", &[("OLD\u{a0}MILL\u{a0}GMBH", "70.00", "Invoice\u{a0}RE1")]);
+    a.run(BY_PROPOSAL);
+    assert_eq!(transfers(&a), "70");
+}
+
+#[test]
 fn a_bill_that_a_proposal_has_twice_is_paid_once() {
     let a = after_a_setoff();
     propose(&a, "M", &[("Bravo", "70.00", "RE3"), ("Bravo", "370.00", "RE4 RE3")]);
@@ -294,6 +304,22 @@ fn the_rest_of_a_part_payment_returns_once_the_list_stands_at_it() {
     assert_eq!(a.error_of(BY_PROPOSAL), "payment_run_outdated");
     a.run(&due_by(&a, 0));
     assert_eq!(lines(&a), "RE1=600 RE3=70 RE4=200");
+}
+
+#[test]
+fn but_not_if_a_booking_or_a_credit_may_have_brought_it_there() {
+    let a = after_a_setoff();
+    propose(&a, "M", &[("Bravo", "800.00", "RE1")]);
+    a.run(BY_PROPOSAL);
+    a.watch_export("RE1=600 RE3=70 RE4=300");
+    a.send_booked(1, "RE1=600 RE3=70 RE4=300");
+    assert_eq!([transfers(&a), a.offer()], ["400", "RE3=70 RE4=300"]);
+
+    let a = Desk::new();
+    a.send("1=100 G=-50");
+    a.run(&due_by(&a, 0));
+    a.send("1=50");
+    assert_eq!([lines(&a), a.offer()], ["1=50", ""]);
 }
 
 #[test]

@@ -28,8 +28,8 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
     let due = earliest(select(body, "Platnosc/TerminPlatnosci/Termin"))?;
     let may_be_paid = match &*code {
         _ if due.is_some() || amount_cents < total => None,
-        "ZAL" => Some("an advance invoice"),
-        _ => (code == "UPR" || text_at(body, "FP") == "1").then_some("an invoice for a receipt"),
+        "ZAL" => Some("advance payment"),
+        _ => (code == "UPR" || text_at(body, "FP") == "1").then_some("issued for a receipt"),
     };
     let means = |code: String| match &*code {
         "1" => CASH,
@@ -55,7 +55,7 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
         type_code: type_code.to_owned(),
         no_debt: third(FURTHER_BUYER)
             .filter(|_| type_code != CORRECTION)
-            .map(|_| "an invoice to several buyers".to_owned()),
+            .map(|_| "bill to several buyers".to_owned()),
         currency: currency(one(body, "KodWaluty", "currency")?)?,
         amount_cents,
         prepaid_cents: total.saturating_sub(amount_cents).max(0),

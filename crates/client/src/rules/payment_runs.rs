@@ -208,13 +208,16 @@ impl Sheet {
         Ok(keys.len())
     }
 
-    /// A bill that a run has paid in part is open again once its list stands at just the rest.
+    /// A bill that a run has paid in part is open again once its list stands at just the rest. Booking a setoff or
+    /// allocating a credit may lower it by as much, so then it needs a confirmation.
     pub(super) fn reopen_the_rests(&mut self, facts: &Facts) {
         for (key, row) in self.rows.iter_mut().filter(|(_, row)| row.exported.is_some()) {
             let is_at_its_rest = |it: Transfer| {
-                it.cents > 0 && it.rest_cents > 0 && row.line(key, facts) == Some(it.rest_cents.into())
+                it.credit_cents == 0
+                    && it.rest_cents > 0
+                    && row.line(key, facts) == Some(it.rest_cents.into())
             };
-            if row.transfer().is_some_and(is_at_its_rest) {
+            if row.transfer().is_some_and(is_at_its_rest) && row.fails_to_add_up(key, facts).is_none() {
                 row.paid = None;
             }
         }
