@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A month of 16 firms on seven real servers, under a shifted clock. It prints the share of the clearable debt that was cleared.
 
-Usage: tools/month.py GRIDLOCK FOLDER [--seed N] [--drop-out-days 7]. It needs libfaketime and OR-Tools.
+Usage: tools/month.py GRIDLOCK FOLDER [--seed N] [--drop-out-days 7] [--short-terms]. It needs libfaketime and OR-Tools.
 
 Twelve firms share an office, and five of those have only e-invoices and bank statements. The other four send their own
 exports, and pay by their ledgers' proposals. All pay weekly, and some mistype, dispute, credit or pay in part. A true
@@ -36,6 +36,17 @@ START = datetime.datetime.now(datetime.timezone.utc).date()
 
 
 @dataclass
+class Habits:
+    terms: list[int]
+    """In days."""
+    days_ahead: int
+    """A payment run has the bills that are due within so many."""
+
+
+USUAL, SHORT_TERMS = Habits([14, 30, 30, 30, 45], 6), Habits([7, 14, 14, 14, 30], 0)
+
+
+@dataclass
 class Invoice:
     number: str
     debtor: int
@@ -43,7 +54,7 @@ class Invoice:
     cents: int
     issued: int
     due: int
-    luck: random.Random
+    days_ahead: int
     is_disputed: bool = False
     typed: str = ""
     """Its number in its debtor's ledger."""
@@ -59,14 +70,14 @@ class Invoice:
         return cents
 
     def is_to_pay(self, day: int) -> bool:
-        return self.issued <= day and self.due < day + WEEK and self.open_cents > 0 and not self.is_disputed
+        return self.issued <= day and self.due <= day + self.days_ahead and self.open_cents > 0 and not self.is_disputed
 
     def share_to_pay(self) -> int:
         in_part, self.pays_in_part = self.pays_in_part, False
         return self.open_cents // 2 if in_part else self.open_cents
 
 
-def trade(seed: int) -> list[Invoice]:
+def trade(seed: int, habits: Habits) -> list[Invoice]:
     luck = random.Random(seed)
     sizes = [luck.paretovariate(1.3) ** 0.5 for _ in range(FIRMS)]
     suppliers = [luck.choices(range(FIRMS), sizes, k=5) for _ in range(FIRMS)]
@@ -75,12 +86,12 @@ def trade(seed: int) -> list[Invoice]:
         for debtor in luck.choices(range(FIRMS), sizes, k=INVOICES_A_DAY):
             creditor, number = luck.choice(suppliers[debtor]), f"RE{10_001 + len(invoices)}"
             cents = int(luck.lognormvariate(10.5, 1.0)) + 100
-            it = Invoice(number, debtor, creditor, cents, day, day + luck.choice([14, 30, 30, 30, 45]), luck, open_cents=cents)
+            it = Invoice(number, debtor, creditor, cents, day, day + luck.choice(habits.terms), habits.days_ahead, open_cents=cents)
             it.is_disputed = luck.random() < 0.02
             it.typed = number[2:] if luck.random() < 0.02 and debtor >= WITH_EINVOICES else number
             it.credited_on = day + luck.randrange(1, 10) if luck.random() < 0.04 else None
             it.pays_in_part = luck.random() < 0.15 and debtor >= CLIENTS
-            if creditor != debtor and it.due >= PAY_DAY:
+            if creditor != debtor and it.due > PAY_DAY - WEEK + habits.days_ahead:
                 invoices.append(it)
     return invoices
 
@@ -268,7 +279,7 @@ class Month:
         self.office("clients", "office", "--send")
         self.keep_the_books()
         is_pay_day = self.day % WEEK == PAY_DAY
-        paying = [f"--pay-due-by={date(self.day + WEEK - 1)}"] if is_pay_day else []
+        paying = [f"--pay-due-by={date(self.day + self.invoices[0].days_ahead)}"] if is_pay_day else []
         report = self.office("clients", "office", "--send", f"--booked-through={booked}", *paying)
         for client in report["clients"]:
             self.carry_out(client["to_bank"])
@@ -314,13 +325,15 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--drop-out-days", default="off")
+    parser.add_argument("--short-terms", action="store_true", help="most bills are due in 14 days, and are paid once overdue")
     args = parser.parse_args()
+    habits = SHORT_TERMS if args.short_terms else USUAL
     program = os.path.abspath(args.program)
     args.folder.mkdir()
     os.chdir(args.folder)
-    month = Month(program, trade(args.seed))
+    month = Month(program, trade(args.seed, habits))
     month.play(args.drop_out_days)
-    clearable = ideal(trade(args.seed))
+    clearable = ideal(trade(args.seed, habits))
     last_pay_day = max(day for day in DAYS if day % WEEK == PAY_DAY)
     late = [it for it in month.invoices if it.is_to_pay(last_pay_day) and not it.in_transit]
     print(f"{len(month.invoices)} invoices.")

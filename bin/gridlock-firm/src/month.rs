@@ -17,7 +17,7 @@ impl Session {
             first.ok_or_else(|| Failure::new("usage", format!("{month:?} is no month such as 2027-01")))?;
         let (firm, last) = (&self.firm, first.last_of_month());
         let with_setoffs = firm.runs_with_setoffs()?;
-        let (mut runs, mut missing) = (Vec::new(), Vec::new());
+        let (mut statements, mut missing) = (Vec::new(), Vec::new());
         let mut before = (RunId(0), None);
         for run in firm.runs()? {
             // That of a sum is the date of the next statement.
@@ -30,7 +30,11 @@ impl Session {
                     before.0.next()
                 ));
             } else if (first..=last).contains(&date) && with_setoffs.contains(&run) {
-                runs.push(run);
+                statements.push(Statement::new(
+                    self.heading(run, date),
+                    firm.lines_with_a_setoff(run)?,
+                    |_, _| None,
+                )?);
             }
             before = (run, if is_a_sum { before.1 } else { Some(date) });
         }
@@ -43,8 +47,7 @@ impl Session {
             let closed = account.into_iter().flat_map(closed_runs);
             missing.extend(closed.map(|run| format!("Run {run} has closed, and is not published yet.")));
         }
-        let statements = runs.into_iter().map(|run| self.statement_to_book(run).map(Statement::only_setoffs));
         let name = first.strftime("%Y-%m").to_string();
-        Ok(Month::new(name, self.currency().to_owned(), statements.collect::<Result<_>>()?, missing))
+        Ok(Month::new(name, self.currency().to_owned(), statements, missing))
     }
 }

@@ -1,6 +1,6 @@
 //! What an office says once for all its clients, and a month in one file.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use serde_json::json;
 
@@ -133,8 +133,12 @@ fn a_month_has_its_own_setoffs_with_totals_and_says_what_it_may_lack() {
     let rows = Vec::from_iter(csv.lines().skip(1).map(cells));
     let setoffs =
         ["payable B 30.00", "payable C 5.00", "receivable C 35.00", "payable B 1.00", "receivable C 1.00"];
-    assert_eq!(rows[..5], setoffs);
+    assert_eq!(BTreeSet::from_iter(rows[..5].iter().map(String::as_str)), setoffs.into());
     assert_eq!(rows[5..], ["total payable B 31.00", "total payable C 5.00", "total receivable C 36.00"]);
+    // As in the folder of an earlier release.
+    a.remove("office/setoffs/invoices-1");
+    a.run(&format!("statement --month {month} --out month.csv"));
+    assert_eq!(BTreeSet::from_iter(a.read("month.csv").replace('"', "").lines()), csv.lines().collect());
     assert_eq!(a.error_of("statement --month January"), "usage");
 }
 

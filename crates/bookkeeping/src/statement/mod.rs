@@ -179,13 +179,6 @@ impl Statement {
         self
     }
 
-    /// Without the invoices that had no setoff. Its totals stay.
-    pub fn only_setoffs(mut self) -> Self {
-        self.invoices.retain(|row| row.sums.setoff_cents > 0);
-        self.invoices.shrink_to_fit();
-        self
-    }
-
     /// Whose it is, and of which run.
     pub fn heading(&self) -> &Heading {
         &self.heading

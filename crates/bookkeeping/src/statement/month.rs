@@ -17,7 +17,7 @@ pub struct Month {
     pub month: String,
     /// An ISO 4217 code.
     pub currency: String,
-    /// Those with a setoff, oldest first.
+    /// Those with a setoff, oldest first. They may leave out the invoices that had none.
     pub statements: Vec<Statement>,
     /// By their ids.
     pub partners: Vec<PartnerTotal>,

@@ -30,11 +30,23 @@ pub(super) struct RunSetoffs {
     pub sum: Option<(RunId, Vec<Invoice>)>,
 }
 
+impl Setoff {
+    fn as_line(self) -> gridlock_book::Line {
+        let open_cents = self.cents.saturating_add(self.left_cents);
+        gridlock_book::Line { open_cents, setoff_cents: self.cents, told: gridlock_book::Told::Nothing }
+    }
+}
+
 impl RunSetoffs {
     fn add(&mut self, key: Key, invoice: &Invoice, run: RunId, cents: u64, left_cents: u64) {
         self.lines.push((key, Setoff { run, cents, left_cents, issued: parse_day(&invoice.issued) }));
         self.partners.entry(key.partner).or_insert_with(|| invoice.counterparty.clone());
     }
+}
+
+/// The file with the invoice of each of a run's setoffs. It is apart, since the rules read the setoffs at every sending.
+fn invoices_of(run: RunId) -> String {
+    format!("{SETOFFS}/invoices-{run}")
 }
 
 impl Firm {
@@ -82,15 +94,13 @@ impl Firm {
         let book = self.open_book(bundle.slice.book)?;
         let day = day_of(bundle.certificate.message.date(self.charter()));
         let mut own = RunSetoffs { day, ..RunSetoffs::default() };
+        let mut invoices = Vec::new();
         for ((entry, _), line) in book.slots.iter().zip(&lines).filter(|(_, line)| line.setoff_cents > 0) {
-            own.add(
-                Key::from(entry),
-                &book.invoice_in(entry),
-                run,
-                line.setoff_cents,
-                line.open_cents - line.setoff_cents,
-            );
+            let invoice = book.invoice_in(entry);
+            own.add(Key::from(entry), &invoice, run, line.setoff_cents, line.open_cents - line.setoff_cents);
+            invoices.push(invoice);
         }
+        self.directory.write_checked(&invoices_of(run), &invoices)?;
         let sums =
             if last.next() < run { self.sums(&book, &lines, run, last, files)? } else { BTreeMap::new() };
         // The statement's own file comes last, so that a crash loses no sum.
@@ -182,6 +192,22 @@ impl Firm {
         let is_shown =
             |(run, extension): &(RunId, String)| extension == SUM || statements.binary_search(run).is_ok();
         Ok(self.all_setoff_files()?.into_iter().filter(is_shown).map(|(run, _)| run).collect())
+    }
+
+    /// The lines of a [statement](Self::statement) that have a setoff. Unless an earlier release has fetched it, that
+    /// opens no book, which takes seconds for a large one.
+    pub fn lines_with_a_setoff(&self, run: RunId) -> Result<Vec<(Invoice, gridlock_book::Line)>, Error> {
+        let noted = || {
+            let setoffs = self.read_setoffs(run, self.setoff_files().ok()?.get(&run)?).ok()?.lines;
+            let invoices: Vec<Invoice> = self.directory.read_checked(&invoices_of(run)).ok()?;
+            let agree = setoffs.iter().map(|it| it.0).eq(invoices.iter().map(Key::of));
+            let line = |(invoice, (_, setoff)): (Invoice, (Key, Setoff))| (invoice, setoff.as_line());
+            agree.then(|| invoices.into_iter().zip(setoffs).map(line).collect())
+        };
+        noted().map_or_else(
+            || Ok(self.statement(run)?.lines.into_iter().filter(|it| it.1.setoff_cents > 0).collect()),
+            Ok,
+        )
     }
 
     /// The sum that ends with this run, if there is one.
