@@ -14,7 +14,8 @@ use gridlock_mpc::Member;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
 use gridlock_platform::{clock, thread};
-use gridlock_rules::run::{Complaint, RunFault, Timing};
+use gridlock_protocol::VariantSince;
+use gridlock_rules::run::{Complaint, Lot, RunFault, Timing, Vote};
 
 use crate::{
     checkpoint::{self, Sealer},
@@ -88,6 +89,8 @@ fn lead<'a>(
     // Every attempt opens the same seed, so nobody gains another by aborting.
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
         .map_err(|abort| evaluator.blame(&abort.into()))?;
+    // If the log drops this, two liars may spoil more committees.
+    cx.host.submit(active.entry(Vote::Lot(VariantSince(Lot::of(coins)))));
     let job = &Job { coins, ..job.clone() };
     let run = match fabric.shards() {
         1 => cx.middleware.circuit(&fabric, job, start),

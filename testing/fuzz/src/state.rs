@@ -65,6 +65,7 @@ fn histories() -> Vec<Vec<u8>> {
         fixtures::release(charter, liar, &outcome),
         Vote::Finish(outcome),
         Vote::RoundTrips(gridlock_protocol::VariantSince([u32::MAX; 7])),
+        Vote::Lot(gridlock_protocol::VariantSince(gridlock_rules::run::Lot::of(Default::default()))),
     ];
     let lies = commands.iter().map(|it| (RAW, encode(it))).chain(votes.iter().map(|it| (VOTE, encode(it))));
     let night = [STORE, PASS_TIME, PASS_TIME, GET_READY, CHECKPOINT, CHECKPOINT, FINISH, RELEASE];

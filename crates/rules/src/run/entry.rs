@@ -6,7 +6,7 @@ use gridlock_protocol::{Digest, Publication, RunId, Signature, VariantSince};
 use gridlock_sharing::{Pair, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::{Servers, Timing, former, round_trips::RoundTripsUs};
+use super::{Servers, Timing, former, lot::Lot, round_trips::RoundTripsUs};
 
 /// One server's vote. The log authenticates its author. Saying the same thing twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,8 @@ pub enum Vote {
     Starved,
     /// These are my round trips. Of equal committees, prefer one whose slowest link is quick.
     RoundTrips(VariantSince<4, RoundTripsUs>),
+    /// My committee has opened the books' coins, and they give this. It puts equal committees in an order.
+    Lot(VariantSince<4, Lot>),
 }
 
 impl Vote {
@@ -85,6 +87,7 @@ impl Vote {
                 | Self::Checkpoint { .. }
                 | Self::Starved
                 | Self::RoundTrips(_)
+                | Self::Lot(_)
         )
     }
 }

@@ -14,7 +14,7 @@
 //! | `entry` | The votes that a server can log |
 //! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
 //! | `waste`, `committees`, `loads` | Which committee sits, and for how long |
-//! | `evidence`, `suspicions` | What is known against each, which breaks ties |
+//! | `evidence`, `suspicions`, `round_trips`, `lot` | What breaks ties: what is known against each, its distance, and chance |
 //! | `work`, `timing`, `nights`, `timetable` | How long work should take |
 //! | `setbacks` | What operators are shown of aborts and handovers |
 //! | `duty` | Which votes a server owes and which files it must keep, given this state |
@@ -30,6 +30,7 @@ mod evidence;
 mod fallback;
 mod former;
 mod loads;
+mod lot;
 mod nights;
 mod release;
 mod roster;
@@ -58,6 +59,7 @@ pub use entry::{BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, Ru
 use evidence::Evidence;
 pub use fallback::{Fallback, Machines};
 use former::Former;
+pub use lot::Lot;
 use nights::{Night, Nights};
 pub use release::{Published, Release};
 pub use roster::{KeptBook, OwnSeeds, Roster, Sources};
@@ -275,6 +277,9 @@ impl ActiveRun {
             (_, Vote::Far(far)) => self.committees.evidence.note_far(from, *far),
             (_, Vote::RoundTrips(report)) if charter.terms().version >= 4 => {
                 self.committees.evidence.note_round_trips(from, report.0);
+            }
+            (_, Vote::Lot(lot)) if charter.terms().version >= 4 => {
+                self.committees.evidence.note_lot(from, lot.0);
             }
             (_, Vote::Starved) => self.committees.evidence.pausers.insert(from),
             (RunStage::Selecting(call), Vote::Proceed) => call.proceed.insert(from),

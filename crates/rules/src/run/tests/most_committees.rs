@@ -9,7 +9,8 @@ use gridlock_protocol::{RunId, encode};
 use gridlock_sharing::ServerId;
 
 use crate::run::{
-    AbortedAttempt, RunFault, Servers, committees::Committees, evidence::Evidence, suspicions::Suspicions,
+    AbortedAttempt, Lot, RunFault, Servers, committees::Committees, evidence::Evidence,
+    suspicions::Suspicions,
 };
 
 /// A way to end a committee.
@@ -238,4 +239,58 @@ fn two_liars_have_the_near_five_sit_twice_at_most_and_no_other_committee_twice()
         }
     }
     assert_eq!(most_turns, 2);
+}
+
+/// A night whose lot puts these five in that place, from 0.
+fn night_with(honest: Servers, place: usize) -> Committees {
+    let is_there =
+        |lot: &Lot| Servers::committees().filter(|&it| lot.place(it) < lot.place(honest)).count() == place;
+    let lot = (0..).map(super::lot_of).find(is_there).unwrap();
+    let mut night = first_night();
+    honest.iter().for_each(|it| night.evidence.note_lot(it, lot));
+    night
+}
+
+#[test]
+fn two_liars_spoil_five_more_than_the_lot_puts_before_the_honest_five() {
+    let moves = |liar, _| vec![Move::Complaint(liar, RunFault::CheckFailed.by_someone()), Move::SendSlowly];
+    let worst = |(liars, mortal): (Servers, _)| {
+        Search { liars, moves, known: HashMap::new() }.worst(&night_with(liars.others(), 1), mortal)
+    };
+    assert_eq!(two_liars().map(worst).max(), Some(1 + 5));
+}
+
+#[test]
+fn with_a_lot_one_liar_spoils_no_more() {
+    for place in [0, 10, 20] {
+        let night = night_with(super::servers(&[1, 2, 3, 4, 5]), place);
+        let worst =
+            |(liars, mortal)| Search { liars, moves: spoil, known: HashMap::new() }.worst(&night, mortal);
+        assert_eq!(one_liar().map(worst).max(), Some(3));
+    }
+}
+
+#[test]
+#[ignore = "searches for minutes"]
+fn nor_does_a_liar_beside_a_crash() {
+    for place in [0, 10, 20] {
+        let night = night_with(super::servers(&[1, 2, 3, 4, 5]), place);
+        let worst = |(liars, mortal)| {
+            Search { liars, moves: spoil_unseen, known: HashMap::new() }.worst(&night, mortal)
+        };
+        assert!(a_liar_and(Mortal::Alive).map(worst).max() <= Some(6));
+        assert!(a_liar_and(Mortal::Fickle).map(worst).max() <= Some(8));
+    }
+}
+
+#[test]
+#[ignore = "searches for minutes"]
+fn quarrels_before_the_lot_counts_add_few() {
+    let moves = |liar, committee| [spoil_unseen(liar, committee), vec![Move::SendSlowly]].concat();
+    for (liars, mortal) in two_liars().skip(3).step_by(8) {
+        println!(
+            "QQ {}",
+            Search { liars, moves, known: HashMap::new() }.worst(&night_with(liars.others(), 0), mortal)
+        );
+    }
 }
