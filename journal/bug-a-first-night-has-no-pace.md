@@ -3,6 +3,8 @@
 **This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 50% nearby and 48% far apart, where a later night gets 24%. On real processes they made a small first night of 96 s last 456 s.
 With members as uneven as [those of a full-size night](why-liars-halved-the-pace.md), the model gives 70%, and 31% for a later night.
 
+Those figures are from before [a later attempt](no-pace-without-the-honest-five.md), which gained much on small nights and little on large ones.
+
 **The cause.** Liars who sit from the start can be as slow as the timetable allows. With no earlier night it rests on [the nominal time](nominal-time.md), which real steps miss by up to 30%, on links that count as no better than 1.6 Gbit/s.
 An honest member cannot tell such liars from a night that is simply slow.
 

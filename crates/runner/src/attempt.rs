@@ -126,9 +126,11 @@ impl MemberContext<'_> {
             let used_before = std::mem::replace(&mut used, used_of_each());
             self.meter.count_processors(tick, used.saturating_sub(used_before));
             let liveness = heartbeats.beat(tick)?;
-            let terms = Terms { allowance: self.cx.allowance(&now, &attempt), saved: self.saved(&now) };
+            let is_patient = now.is_patient(&attempt);
+            let terms =
+                Terms { allowance: self.cx.allowance(&now, &attempt), saved: self.saved(&now), is_patient };
             let links = self.cx.links_among(attempt.present);
-            let time_for = |work| self.timetable.time_for_part(work, self.progress_ppm(), links);
+            let time_for = |work| self.timetable.time_for_part(work, is_patient, self.progress_ppm(), links);
             let verdict = self.watchdog.lock().tick(tick, terms, &liveness, &self.meter, time_for);
             verdict.map_err(|it| {
                 if it.fault == RunFault::DidNotAttest { attempt.complaint_of_delay() } else { it }

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use gridlock_circuit::Fabric;
+use gridlock_circuit::{Fabric, Tally};
 use gridlock_clearing::{Coins, Job, PartId, open_coins};
 use gridlock_custody::{Purpose, deal};
 use gridlock_kernels::memory::return_freed_pages;
@@ -100,7 +100,12 @@ fn lead<'a>(
 
     let writer = Mutex::new(writer);
     let write = |work| writer.lock().send(work).map_err(|_| context.local_fault());
+    let announce = |bytes| {
+        let time = cx.links_among(attempt.present).time_to_seal(bytes as u64);
+        context.watchdog.lock().expect_seal(Some(time));
+    };
     let deliver = |checkpoint: Result<checkpoint::Sealed, _>, timing| {
+        context.watchdog.lock().expect_seal(None);
         let delivered = checkpoint
             .map_err(|fault| complaint_of(&fault))
             .and_then(|checkpoint| write(Work::Checkpoint(checkpoint, keys.clone().into(), timing)));
@@ -109,7 +114,7 @@ fn lead<'a>(
         }
     };
     thread::scope(|scope| {
-        let sealer = Sealer::start(scope, &keys.seeds, sealed, deliver);
+        let sealer = Sealer::start(scope, &keys.seeds, sealed, announce, deliver);
         // The sealer's thread may be waiting for a peer, or for the writer.
         evaluator.take_all_steps(&mut *run, sealer).map_err(|complaint| context.meter.halt(complaint))
     })
@@ -147,7 +152,7 @@ impl<'a> Evaluator<'a> {
             let is_iterating = run.is_iterating();
             cx.pages.keep_freed(is_iterating || allowance.is_known());
             // The step comes first, so that every checkpoint is further on than the one before.
-            self.step(run)?;
+            interval.count_step(self.step(run)?);
             if is_large && !allowance.covers(is_iterating, resident_bytes()) {
                 return_freed_pages();
             }
@@ -177,7 +182,8 @@ impl<'a> Evaluator<'a> {
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
-    fn step(&mut self, run: &mut dyn Circuit) -> Result<(), Complaint> {
+    fn step(&mut self, run: &mut dyn Circuit) -> Result<Tally, Complaint> {
+        let before = run.cost().total();
         let (phase, began, wanted) = (run.phase(), clock::now(), run.wanted());
         if !wanted.is_empty() {
             run.supply(self.with_the_disk(|| self.context.books.read_missed(self.context.cx, &wanted))?);
@@ -187,7 +193,7 @@ impl<'a> Evaluator<'a> {
         let (seconds, bytes_sent) = (clock::since(began).as_secs_f64(), self.context.meter.bytes_sent());
         let processor_ms = self.context.meter.work().processor_ms;
         tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, processor_ms, "stepped");
-        Ok(())
+        Ok(run.cost().total() - before)
     }
 
     /// Whether every checkpoint sealed so far has committed. Until then another would only queue.

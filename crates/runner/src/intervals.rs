@@ -5,8 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_circuit::Tally;
 use gridlock_platform::clock;
-use gridlock_rules::run::{Allowance, LEAST_RESERVE, LinkSpeed, Timing, Work};
+use gridlock_rules::run::{Allowance, LEAST_RESERVE, LinkSpeed, Timing, Trips, Work};
 
 use crate::member::{MemberContext, computing};
 
@@ -16,6 +17,11 @@ pub(crate) const LEAST_LENGTH: Duration = Duration::from_secs(2);
 const BYTES_SENT_A_BYTE_SEALED: f64 = 1.6;
 /// The part of the links' time that checkpoints should take.
 const SHARE_OF_CHECKPOINTS: f64 = 0.02;
+
+/// What members wait for as they connect and agree on keys, which the circuit does not count.
+const TRIPS_OF_A_SET_UP: u64 = 80;
+/// And as they vote on a checkpoint.
+const TRIPS_AFTER_A_STEP: u64 = 2;
 
 /// How long an interval should last after a checkpoint that sealed so many bytes on each machine. It ends with the first
 /// step after that. See `journal/paying-for-checkpoints.md`.
@@ -34,11 +40,21 @@ pub(crate) struct Interval {
     pub began: Instant,
     /// The attempt's work before it.
     work_before: Work,
+    /// The layers and trips of its steps.
+    counted: Tally,
 }
 
 impl Interval {
     pub fn first(began: Instant) -> Self {
-        Self { began, work_before: Work::default() }
+        Self {
+            began,
+            work_before: Work::default(),
+            counted: Tally { trips: TRIPS_OF_A_SET_UP, ..Tally::default() },
+        }
+    }
+
+    pub fn count_step(&mut self, step: Tally) {
+        self.counted += Tally { trips: step.trips + TRIPS_AFTER_A_STEP, ..step };
     }
 
     /// Whether it has lasted long enough, after a checkpoint of `sealed_bytes` a machine. Ask only when it could end:
@@ -61,13 +77,17 @@ impl Interval {
     pub fn end(&mut self, context: &MemberContext<'_>) -> Timing {
         context.watchdog.lock().end_interval();
         let total = context.meter.work();
-        let now = computing(context.cx, context.active);
-        let links =
-            context.cx.links_among(now.map_or(context.attempt.present, |(_, attempt)| attempt.present));
+        let (now, attempt) = computing(context.cx, context.active)
+            .unwrap_or_else(|| (context.active.clone(), context.attempt.clone()));
+        let links = context.cx.links_among(attempt.present);
         let work = total - mem::replace(&mut self.work_before, total);
         let took = clock::since(mem::replace(&mut self.began, clock::now()));
+        let counted = mem::take(&mut self.counted);
+        // A new committee restores its routes in layers that the circuit does not count again.
+        let count = counted.trips + 2 * work.layers.saturating_sub(counted.layers);
+        let trips = Trips { count, round_trip_us: now.round_trip_us(&attempt, links) };
         let busy_ms = work.processor_ms.try_into().unwrap_or(u32::MAX);
-        Timing { busy_ms, ..context.timetable.timing(took, work, context.progress_ppm(), links) }
+        Timing { busy_ms, ..context.timetable.timing(took, work, trips, context.progress_ppm(), links) }
     }
 }
 

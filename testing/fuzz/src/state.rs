@@ -181,7 +181,7 @@ impl History {
         }
         state.firms().values().for_each(|firm| _ = (state.statements_of(firm), state.books_in_use(firm)));
         _ = (runs.worth_keeping(LIARS[0]), runs.suspects(), state.is_refresh_due(&charter));
-        runs.timetable(work).time_for(work, 0, LinkSpeed::default());
+        runs.timetable(work).time_for_part(work, false, 0, LinkSpeed::default());
         runs.forecast(work, work.layers, LinkSpeed::default(), 8, 1);
     }
 }

@@ -72,7 +72,7 @@ use suspicions::Suspicions;
 pub use timetable::Timetable;
 pub use timing::Timing;
 pub use waste::{Allowance, GRACE, LEAST_RESERVE, LONGEST_GRACE};
-pub use work::{LinkSpeed, Work};
+pub use work::{LinkSpeed, Trips, Work};
 
 /// The run in progress, and the published runs that are still kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ impl RoundTrips {
     }
 
     /// A link that neither end has reported counts as quick, so that a selection waits for those two.
-    fn slowest_us(&self, committee: Servers) -> u32 {
+    pub fn slowest_us(&self, committee: Servers) -> u32 {
         let reports = self.reports.iter().filter(|(from, _)| committee.contains(**from));
         let links =
             reports.flat_map(|(&from, report)| committee.without(from).iter().map(|to| report[to.index()]));

@@ -2,12 +2,12 @@
 //!
 //! The circuit fixes how many bytes and layers each interval has, and a member measures its own links and its own
 //! processor time. Together they give the *nominal time* of the interval, to which a liar cannot add by being slow.
-//! A first night is held to a multiple of that. A later one is held to the best earlier night of about its size, with
+//! A first night is held to a multiple of that, and of its *floors*. A later one is held to the best earlier night of about its size, with
 //! a margin. A liar can make a night slow but not fast, so that is a pace which some committee really kept.
 
 use std::time::Duration;
 
-use super::{LinkSpeed, Timing, Work, nights::Night, work::SLOWEST_PROCESSORS};
+use super::{LinkSpeed, Timing, Trips, Work, nights::Night, work::SLOWEST_PROCESSORS};
 
 /// A night may take this part longer than the best. It is what liars can add without leaving evidence.
 pub(super) const MARGIN: f64 = 0.05;
@@ -21,6 +21,9 @@ const GIGABIT_KILOBYTES_A_SECOND: u32 = 120_000;
 const FIRST_SMALL_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 25_000, round_trip_us: 12_500 };
 /// And its committee is aborted only if it takes this many times longer still. Short of that it hands over.
 const FIRST_SMALL_NIGHT_PATIENCE: f64 = 2.5;
+/// A small first night is also held to so many times the sum of its floors. A large one may well take longer than that:
+/// see `journal/no-pace-without-the-honest-five.md`.
+const PACE_OVER_FLOORS: f64 = 1.5;
 /// Floods keep processors busy too, so their time counts only as far as the circuit could need it. These are about ten
 /// times what eight cores take. The last is for steps that send nothing, in proportion to the whole run.
 const MOST_PROCESSOR_NS_A_BYTE: u64 = 50;
@@ -41,42 +44,61 @@ impl Timetable {
     }
 
     /// What a member reports of an interval that began at `progress_ppm`, on tonight's `links`.
-    pub fn timing(&self, took: Duration, work: Work, progress_ppm: u32, links: LinkSpeed) -> Timing {
+    pub fn timing(
+        &self,
+        took: Duration,
+        work: Work,
+        trips: Trips,
+        progress_ppm: u32,
+        links: LinkSpeed,
+    ) -> Timing {
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
-        let work = self.as_far_as_needed(work);
         let night_s = match self.model(links) {
             Some(night) => self.promise(night, links),
             None => self.first_night_seconds(self.estimate, links),
         };
         Timing {
             took_ms: millis(took),
-            scheduled_ms: millis(self.time_for(work, progress_ppm, links)),
+            scheduled_ms: millis(self.time_for(work, trips, progress_ppm, links)),
             night_s: night_s as u32,
             is_a_guess: self.nights.is_empty(),
             busy_ms: 0,
-            work,
+            work: self.as_far_as_needed(work),
             links,
             estimate: self.estimate,
         }
     }
 
-    /// The time for `work` in an interval that began at `progress_ppm`.
-    pub fn time_for(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
-        let work = self.as_far_as_needed(work);
+    /// The time for `work` and its `trips`, in an interval that began at `progress_ppm`.
+    pub fn time_for(&self, work: Work, trips: Trips, progress_ppm: u32, links: LinkSpeed) -> Duration {
+        let needed = self.as_far_as_needed(work);
         duration(match self.model(links) {
             Some(night) => {
-                let (took_s, then) = night.as_much_as(work, progress_ppm);
-                (1.0 + MARGIN) * took_s + extra_seconds((then, night.links), (work, links))
+                let (took_s, then) = night.as_much_as(needed, progress_ppm);
+                (1.0 + MARGIN) * took_s + extra_seconds((then, night.links), (needed, links))
             }
-            None => self.first_night_seconds(work, links),
+            None if self.estimate.is_small() => self
+                .first_night_seconds(needed, links)
+                .min(PACE_OVER_FLOORS * links.floors_seconds(work, trips)),
+            None => self.first_night_seconds(needed, links),
         })
     }
 
-    /// The same for work that is not saved yet, and would be lost if the committee were stopped.
-    pub fn time_for_part(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
-        let is_a_wild_guess = self.nights.is_empty() && self.estimate.is_small();
-        let patience = if is_a_wild_guess { FIRST_SMALL_NIGHT_PATIENCE } else { 1.0 };
-        duration(patience * self.time_for(work, progress_ppm, links).as_secs_f64())
+    /// The same for work that is not saved yet, and would be lost if the committee were stopped. Its trips are not
+    /// counted yet, so each layer has a round trip. See [`ActiveRun::is_patient`](super::ActiveRun::is_patient).
+    pub fn time_for_part(
+        &self,
+        work: Work,
+        is_patient: bool,
+        progress_ppm: u32,
+        links: LinkSpeed,
+    ) -> Duration {
+        if is_patient && self.nights.is_empty() && self.estimate.is_small() {
+            return duration(
+                FIRST_SMALL_NIGHT_PATIENCE * self.first_night_seconds(self.as_far_as_needed(work), links),
+            );
+        }
+        self.time_for(work, Trips::at_most(work, links), progress_ppm, links)
     }
 
     fn as_far_as_needed(&self, work: Work) -> Work {

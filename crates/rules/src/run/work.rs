@@ -15,10 +15,14 @@ const FASTEST_KILOBYTES_A_SECOND: u32 = 400_000;
 const SHORTEST_ROUND_TRIP_US: u32 = 2000;
 /// The slowest member sets the pace, and equal machines differ by half from one host to the next.
 pub(super) const SLOWEST_PROCESSORS: f64 = 1.5;
+/// What a trip takes besides its way: a thread must wake, and compute its layer.
+const HANDLING_A_TRIP_US: f64 = 1000.0;
 /// A file may come from three peers at once, so each may take three times its link time.
 const LINK_TIMES_A_TRANSFER: u32 = 3;
 /// Two liars may each use that up and then spoil the last byte, before an honest peer is asked.
 const LINK_TIMES_A_COPY: u32 = 2 * LINK_TIMES_A_TRANSFER + 1;
+/// An opening takes 13 at worst.
+const ROUND_TRIPS_OF_A_SEAL: u32 = 20;
 const BYTES_OF_A_SMALL_RUN: u64 = 10_000_000_000;
 
 /// What a member sends, how often it must wait for the others, and how long it computes.
@@ -40,6 +44,22 @@ pub struct LinkSpeed {
     pub kilobytes_a_second: u32,
     /// In microseconds.
     pub round_trip_us: u32,
+}
+
+/// The one-way trips that some work waits for, one after the other.
+#[derive(Clone, Copy, Debug)]
+pub struct Trips {
+    /// How many.
+    pub count: u64,
+    /// That of the slowest link that they need, in microseconds.
+    pub round_trip_us: u32,
+}
+
+impl Trips {
+    /// Two for each layer of `work`.
+    pub fn at_most(work: Work, links: LinkSpeed) -> Self {
+        Self { count: work.layers.saturating_mul(2), round_trip_us: links.round_trip_us }
+    }
 }
 
 impl Work {
@@ -112,6 +132,14 @@ impl LinkSpeed {
         (times.iter().sum::<f64>() + times.into_iter().fold(0.0, f64::max)) / 2.0
     }
 
+    /// The sum of the three *floors* of `work`, as if nothing overlapped: its bytes, its `trips` and its processor time.
+    pub(super) fn floors_seconds(self, work: Work, trips: Trips) -> f64 {
+        let a_trip_us = f64::from(trips.round_trip_us) / 2.0 + HANDLING_A_TRIP_US;
+        self.seconds(Work { layers: 0, ..work })
+            + trips.count as f64 * a_trip_us / 1e6
+            + work.processor_ms as f64 / 1e3
+    }
+
     /// How long a peer may take to send so many bytes, while no committee is using the links.
     pub fn time_to_send(self, bytes: u64) -> Duration {
         self.link_time(bytes).saturating_mul(LINK_TIMES_A_TRANSFER)
@@ -120,6 +148,12 @@ impl LinkSpeed {
     /// How long it may then take to get a true copy of them.
     pub fn time_to_copy(self, bytes: u64) -> Duration {
         self.link_time(bytes).saturating_mul(LINK_TIMES_A_COPY)
+    }
+
+    /// How long a committee may take to verify and seal so many bytes, beside its circuit.
+    pub fn time_to_seal(self, bytes: u64) -> Duration {
+        self.time_to_copy(bytes)
+            .saturating_add(ROUND_TRIPS_OF_A_SEAL * Duration::from_micros(self.round_trip_us.into()))
     }
 
     fn link_time(self, bytes: u64) -> Duration {

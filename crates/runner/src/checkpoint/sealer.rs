@@ -42,11 +42,13 @@ struct Order<N> {
 
 impl<N: Send> Sealer<N> {
     /// `seeds` must be this attempt's own, and `parts` are those of the checkpoint that it starts from. The thread
-    /// calls `deliver` with each checkpoint in turn, and ends when this is dropped.
+    /// calls `announce` with the bytes of each checkpoint in turn and `deliver` once they are sealed. It ends when this is
+    /// dropped.
     pub fn start<'scope>(
         scope: &Scope<'scope, '_>,
         seeds: &'scope HeldSeeds,
         parts: BTreeSet<PartId>,
+        announce: impl Fn(usize) + Send + 'scope,
         mut deliver: impl FnMut(Result<Sealed, Fault>, N) + Send + 'scope,
     ) -> Self
     where
@@ -56,6 +58,7 @@ impl<N: Send> Sealer<N> {
         let (report, reports) = channel();
         scope.spawn(move || {
             for Order { mark, checkpoint, phase, note } in queue {
+                announce(fresh_bytes(&checkpoint));
                 let sealed = catch_unwind(AssertUnwindSafe(|| seal(mark, seeds, checkpoint, phase)));
                 let _ = report.send(());
                 deliver(sealed.unwrap_or(Err(Fault::CheckAbandoned)), note);

@@ -36,6 +36,8 @@ pub(crate) struct Watchdog {
     /// As each interval of this attempt ended.
     intervals: Vec<Reading>,
     step: Step,
+    /// When the checkpoint that is being sealed should be.
+    seal_due_at: Option<Duration>,
     /// When the others should have attested to what this member has.
     votes_due_at: Option<Duration>,
 }
@@ -66,6 +68,8 @@ pub(crate) struct Terms {
     pub allowance: Allowance,
     /// How many of its checkpoints count.
     pub saved: usize,
+    /// If not, work earns no time while a seal is overdue. Liars could otherwise throw away two intervals at once.
+    pub is_patient: bool,
 }
 
 impl Watchdog {
@@ -77,6 +81,7 @@ impl Watchdog {
             now: Reading::default(),
             intervals: Vec::new(),
             step: Step::default(),
+            seal_due_at: None,
             votes_due_at: None,
         }
     }
@@ -103,6 +108,11 @@ impl Watchdog {
 
     pub fn end_interval(&mut self) {
         self.intervals.push(self.now);
+    }
+
+    /// Says how soon a checkpoint should be sealed, or that it is.
+    pub fn expect_seal(&mut self, within: Option<Duration>) {
+        self.seal_due_at = within.map(|time| self.now.sat + time);
     }
 
     /// Says how soon the others should have attested, or that they have.
@@ -133,7 +143,9 @@ impl Watchdog {
         let unsaved = self.unsaved(terms.saved);
         // No interval is so quick that it may then stand still for long.
         let most = self.now.allowed.max(before.allowed + unsaved + LEAST_RESERVE);
-        self.now.allowed = most.min(self.now.allowed + earned);
+        if terms.is_patient || self.seal_due_at.is_none_or(|due| self.now.sat <= due) {
+            self.now.allowed = most.min(self.now.allowed + earned);
+        }
 
         let behind = unsaved.saturating_sub(self.now.allowed - before.allowed);
         let without_votes = self.votes_due_at.map_or(Duration::ZERO, |due| self.now.sat.saturating_sub(due));

@@ -40,7 +40,7 @@ impl Scene {
         allowance.in_hand -= LEAST_RESERVE;
         let meter = Meter::default();
         meter.layers.store(layers, Ordering::Relaxed);
-        let terms = Terms { allowance, saved: 0 };
+        let terms = Terms { allowance, saved: 0, is_patient: true };
         Self {
             watchdog: Watchdog::new(ME),
             meter,
@@ -66,7 +66,7 @@ impl Scene {
                 let missed = (0..tick).rev().take_while(|&earlier| is_paused(peer, earlier)).count() as u32;
                 Liveness { peer, silence: TICK * (missed + 1), is_heard: !is_paused(peer, tick) }
             });
-            let time_for = |work| timetable.time_for_part(work, 0, self.links);
+            let time_for = |work| timetable.time_for_part(work, self.terms.is_patient, 0, self.links);
             Some(tick).zip(self.watchdog.tick(TICK, self.terms, &liveness, &self.meter, time_for).err())
         })
     }
@@ -182,6 +182,25 @@ fn a_vote_may_be_withheld_only_for_what_drawing_out_the_work_has_left() {
         };
         let (tick, complaint) = Scene::new(0).watch(withholds).unwrap();
         assert!(tick.abs_diff(expected) <= 1 && complaint.fault == RunFault::DidNotAttest, "{tick}");
+    }
+}
+
+#[test]
+fn once_patience_has_ended_a_held_seal_and_a_held_vote_share_the_time_in_hand() {
+    for (is_patient, sealed_at, expected) in [(false, 200, 135), (false, 115, 160), (true, 200, 255)] {
+        let holds = |scene: &mut Scene, tick| {
+            scene.meter.count_bytes(9_218_400);
+            match tick {
+                100 => scene.watchdog.expect_seal(Some(Duration::from_millis(500))),
+                _ if tick == sealed_at => scene.watchdog.expect_seal(None),
+                _ if tick >= sealed_at + 15 => scene.watchdog.expect_votes(Some(Duration::from_secs(1))),
+                _ => {}
+            }
+        };
+        let mut scene = Scene::new(0);
+        scene.terms.is_patient = is_patient;
+        let (tick, _) = scene.watch(holds).unwrap();
+        assert!(tick.abs_diff(expected) <= 1, "{tick}");
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use gridlock_clearing::Mode;
 use gridlock_mpc::Topic;
 use gridlock_protocol::{Digest, ServerId};
-use gridlock_rules::run::{ActiveRun, RunFault, RunStage, Servers, Vote};
+use gridlock_rules::run::{ActiveRun, Lot, RunFault, RunStage, Servers, Vote};
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, failures::damage, only};
 
@@ -45,6 +45,21 @@ fn wrong_shares_only_cost_committees() {
     let setbacks = cooperative.check(&night, liars().others()).setbacks;
     assert!(setbacks.aborts.iter().any(|abort| abort.complaint.fault == RunFault::CheckFailed));
     assert!(setbacks.aborts.iter().all(|abort| abort.committee != liars().others()));
+}
+
+#[test]
+fn each_member_logs_the_lot_that_the_books_fix_before_its_first_checkpoint() {
+    let (tell, told) = mpsc::channel();
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        cooperative.log.lock().meddler = Some(Box::new(move |_, _, _, entry| {
+            if let Vote::Lot(lot) = entry.vote {
+                tell.send(lot.0).ok();
+            }
+            true
+        }));
+    });
+    cooperative.next_checkpoint();
+    assert_eq!(Vec::from_iter(told.try_iter().take(5)), [Lot::of(night.roster.job.coins); 5]);
 }
 
 #[test]

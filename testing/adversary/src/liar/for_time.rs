@@ -159,7 +159,7 @@ pub fn takes_over(node: &'static Node, entry: &mut RunEntry) -> bool {
 }
 
 /// Waits for the votes of the honest members, and gives the timing of the least patient. The result comes with none.
-fn honest_votes(node: &Node, active: &ActiveRun) -> Option<(Allowance, Timing)> {
+fn honest_votes(node: &Node, active: &ActiveRun) -> Option<(Allowance, bool, Timing)> {
     loop {
         let state = node.state()?;
         let now = state.active().filter(|now| now.attempt_number == active.attempt_number)?;
@@ -173,6 +173,7 @@ fn honest_votes(node: &Node, active: &ActiveRun) -> Option<(Allowance, Timing)> 
             });
             return Some((
                 now.allowance(attempt),
+                now.is_patient(attempt),
                 timings.min_by_key(|it| it.scheduled_ms).unwrap_or_default(),
             ));
         }
@@ -182,13 +183,14 @@ fn honest_votes(node: &Node, active: &ActiveRun) -> Option<(Allowance, Timing)> 
 
 /// They have `waited` so long in the interval.
 fn spoil(node: &Node, active: &ActiveRun, waited: Duration) -> Option<()> {
-    let (allowance, timing) = honest_votes(node, active)?;
+    let (allowance, is_patient, timing) = honest_votes(node, active)?;
     let voted_at = Instant::now();
     let (complaint, spoilt) = worst_line::search(&node.core.charter, &*node.state()?, honest(node).others())?;
     let took = Duration::from_millis(timing.took_ms.into());
     let began_ppm = active.checkpoint.map_or(0, |last| last.progress_ppm);
     let timetable = node.state()?.timetable(timing.estimate);
-    let allowed = allowance.time_for(timetable.time_for_part(timing.work, began_ppm, timing.links));
+    let allowed =
+        allowance.time_for(timetable.time_for_part(timing.work, is_patient, began_ppm, timing.links));
     ACCOUNT.lock().drawn_out_by = (waited + allowed).saturating_sub(took).min(allowed);
     let left = allowance.in_hand.saturating_sub(took.saturating_sub(allowed));
     thread::sleep(left.saturating_sub(CAUTION + voted_at.elapsed()));

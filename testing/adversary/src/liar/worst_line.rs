@@ -1,7 +1,7 @@
 //! Which complaint lets two liars spoil the most committees. They find out by playing the real rules ahead, on a
 //! copy of the log's state.
 //!
-//! `crates/rules/src/run/worst_case.rs` tries all their moves and finds none better than those here, which rule out
+//! `crates/rules/src/run/tests/most_committees.rs` tries all their moves and finds none better than those here, which rule out
 //! one pair of suspects each. These differ only in the order in which the remaining committees come.
 
 use gridlock_protocol::{Charter, ServerId};
@@ -9,6 +9,8 @@ use gridlock_rules::run::{Complaint, RunFault, RunStage, RunState, Servers, Susp
 
 /// The search is depth first, and ends early when a line spoils every committee. Otherwise it ends here.
 const MOST_POSITIONS: u32 = 4000;
+/// From this attempt on the lot orders the committees, whatever is said of them.
+const ATTEMPTS_BEFORE_THE_LOT: u32 = 3;
 
 struct Search<'a> {
     charter: &'a Charter,
@@ -26,7 +28,8 @@ pub fn search(charter: &Charter, state: &RunState, liars: Servers) -> Option<(Co
 
 impl Search<'_> {
     fn best(&mut self, state: &RunState, ceiling: usize) -> Option<(Complaint, usize)> {
-        let RunStage::Computing(attempt) = &state.active()?.stage else { return None };
+        let active = state.active()?;
+        let RunStage::Computing(attempt) = &active.stage else { return None };
         let liar = attempt.members().among(self.liars).iter().next()?;
         // Each name is a hint against the liar too, so more of them would not help.
         let framed = attempt.members().among(self.liars.others()).iter().map(Some);
@@ -42,7 +45,10 @@ impl Search<'_> {
             if best.is_none_or(|(_, most)| spoilt > most) {
                 best = Some((complaint, spoilt));
             }
-            if spoilt >= ceiling || self.positions > MOST_POSITIONS {
+            if spoilt >= ceiling
+                || self.positions > MOST_POSITIONS
+                || active.attempt_number >= ATTEMPTS_BEFORE_THE_LOT
+            {
                 break;
             }
         }

@@ -126,7 +126,8 @@ fn part_ids(step: u32) -> [PartId; 2] {
 }
 
 fn cost_of(steps: u32) -> Cost {
-    let tally = Tally { layers: LAYERS_A_STEP * u64::from(steps), ..Tally::default() };
+    let layers = LAYERS_A_STEP * u64::from(steps);
+    let tally = Tally { layers, trips: layers, ..Tally::default() };
     Cost { phases: vec![("mixing".into(), tally)] }
 }
 

@@ -1,6 +1,9 @@
-//! A full-size night by the clock: the real rules and timetable, and a model of what servers and liars do with them.
+//! A night by the clock: the real rules and timetable, and a model of what servers and liars do with them.
 
 use super::*;
+
+/// Liars choose the interval with the largest checkpoint.
+const BYTES_SENT_A_BYTE_SEALED: u64 = 12;
 
 /// The times of a night, in seconds.
 #[derive(Clone, Copy, Debug)]
@@ -8,6 +11,7 @@ pub struct Setting {
     pub links: LinkSpeed,
     /// Of one interval.
     pub work: Work,
+    pub trips_a_layer: f64,
     /// What work takes on average, over its nominal time. These are from the nights of `journal/nominal-time.md`.
     pub pace: f64,
     pub intervals: u32,
@@ -25,6 +29,7 @@ pub struct Setting {
 pub const NEAR: Setting = Setting {
     links: LinkSpeed { kilobytes_a_second: 300_000, round_trip_us: 2000 },
     work: Work { bytes: 300_000_000, layers: 170, processor_ms: 1270 },
+    trips_a_layer: 1.5,
     pace: 1.16,
     intervals: 560,
     set_up: 1.1,
@@ -36,6 +41,7 @@ pub const NEAR: Setting = Setting {
 pub const FAR: Setting = Setting {
     links: LinkSpeed { kilobytes_a_second: 118_000, round_trip_us: 20_000 },
     work: Work { bytes: 430_000_000, layers: 150, processor_ms: 1150 },
+    trips_a_layer: 1.5,
     pace: 1.0,
     intervals: 520,
     set_up: 1.0,
@@ -47,12 +53,38 @@ pub const FAR: Setting = Setting {
 pub const MEASURED: Setting = Setting {
     links: LinkSpeed { kilobytes_a_second: 350_000, round_trip_us: 2500 },
     work: Work { bytes: 486_000_000, layers: 162, processor_ms: 1440 },
+    trips_a_layer: 1.5,
     pace: 1.15,
     intervals: 544,
     set_up: 1.3,
     storing_s: 1.3,
     log_s: 0.15,
     unevenness: 0.15,
+};
+
+/// 2,000 firms between cities, in 13 minutes. This and the next are from `journal/no-pace-without-the-honest-five.md`.
+pub const FAR_PILOT: Setting = Setting {
+    links: LinkSpeed { kilobytes_a_second: 12_500, round_trip_us: 30_800 },
+    work: Work { bytes: 9_500_000, layers: 100, processor_ms: 100 },
+    trips_a_layer: 0.94,
+    pace: 0.73,
+    intervals: 297,
+    set_up: 1.0,
+    storing_s: 0.4,
+    log_s: 0.25,
+    unevenness: 0.0,
+};
+/// The same nearby on a busy machine, in three minutes.
+pub const NEAR_PILOT: Setting = Setting {
+    links: LinkSpeed { kilobytes_a_second: 125_000, round_trip_us: 3300 },
+    work: Work { bytes: 27_000_000, layers: 464, processor_ms: 1500 },
+    trips_a_layer: 0.94,
+    pace: 0.82,
+    intervals: 64,
+    set_up: 0.3,
+    storing_s: 0.1,
+    log_s: 0.1,
+    unevenness: 0.0,
 };
 
 /// What the liars do with one committee.
@@ -67,6 +99,8 @@ pub struct Turn {
     pub share: f64,
     /// Whether they report that it lost hours.
     pub overstates: bool,
+    /// Whether they make one honest member blame another.
+    pub frames: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,6 +119,7 @@ pub const STALL: Turn = Turn {
     ending: Ending::Spoilt(RunFault::Overdue),
     share: 1.0,
     overstates: false,
+    frames: false,
 };
 
 #[derive(Clone, Debug)]
@@ -225,6 +260,9 @@ impl Play<'_> {
         let committee = self.select(turn.hidden.among(self.scene.liars));
         let turn = Some(turn).filter(|_| !committee.among(self.scene.liars).is_empty());
         self.turns_taken += usize::from(turn.is_some());
+        if turn.is_none_or(|it| it.intervals > 0 || it.ending != Ending::AtOnce) {
+            self.log.tell_lot(committee.among(self.scene.liars.others()), lot_of(self.scene.seed));
+        }
         let mut age = 0;
         while self.log.committee().is_some() && !self.is_over() {
             self.interval(committee, turn, age);
@@ -259,8 +297,11 @@ impl Play<'_> {
         let honest_s = self.honest_s(work);
         let progress_ppm = |saved: u32| (u64::from(saved) * 1_000_000 / u64::from(intervals)) as u32;
         let began_ppm = progress_ppm(self.saved());
-        let scheduled = self.timetable.time_for(work, began_ppm, links);
-        let unsaved = self.timetable.time_for_part(work, began_ppm, links);
+        let count = (self.scene.setting.trips_a_layer * work.layers as f64) as u64;
+        let trips = Trips { count, round_trip_us: links.round_trip_us };
+        let scheduled = self.timetable.time_for(work, trips, began_ppm, links);
+        let is_patient = self.log.is_patient();
+        let unsaved = self.timetable.time_for_part(work, is_patient, began_ppm, links);
 
         // How long it lasts, and why it fails if it does.
         let fate = |allowance: Allowance| {
@@ -279,8 +320,11 @@ impl Play<'_> {
                     (honest_s.max(allowed_s + share * in_hand_s), None)
                 }
                 Some(Turn { ending: Ending::Spoilt(fault), share, .. }) => {
-                    let next = self.timetable.time_for_part(self.scene.setting.work, began_ppm, links);
-                    let meanwhile_s = allowance.time_for(next).as_secs_f64();
+                    let next =
+                        self.timetable.time_for_part(self.scene.setting.work, is_patient, began_ppm, links);
+                    let seal = links.time_to_seal(self.scene.setting.work.bytes / BYTES_SENT_A_BYTE_SEALED);
+                    let meanwhile = allowance.time_for(next);
+                    let meanwhile_s = if is_patient { meanwhile } else { meanwhile.min(seal) }.as_secs_f64();
                     return (allowed_s + meanwhile_s + share * in_hand_s + storing_s + log_s, Some(fault));
                 }
             };
@@ -309,7 +353,13 @@ impl Play<'_> {
 
         let took = Duration::from_secs_f64(self.now_s - began_s);
         if let Some(complaint) = complaint {
-            self.log.cast(committee.iter().take(1).collect(), Vote::Complain(complaint));
+            let honest = Vec::from_iter(committee.among(self.scene.liars.others()).iter());
+            let [blaming, blamed] = [0, 1].map(|next| honest[(self.turns_taken + next) % honest.len()]);
+            if turn.is_some_and(|it| it.frames) {
+                self.log.cast(Servers::of([blaming]), Vote::Complain(complaint.fault.by(blamed)));
+            } else {
+                self.log.cast(committee.iter().take(1).collect(), Vote::Complain(complaint));
+            }
             self.lost_ms.fill(took.as_millis() as u32);
             self.now_s += log_s;
             return;
@@ -317,7 +367,7 @@ impl Play<'_> {
         let number = self.saved() + 1;
         let checkpoint = Checkpoint { number, manifest: NO_BLOB, progress_ppm: progress_ppm(number) };
         for (seat, member) in committee.iter().enumerate() {
-            let timing = self.timetable.timing(took, self.work_in_seat(seat, work), began_ppm, links);
+            let timing = self.timetable.timing(took, self.work_in_seat(seat, work), trips, began_ppm, links);
             let lies = Timing { took_ms: 0, scheduled_ms: u32::MAX, ..timing };
             let timing = if self.scene.liars.contains(member) { lies } else { timing };
             self.log.cast(Servers::of([member]), Vote::Checkpoint { checkpoint, timing });

@@ -5,7 +5,7 @@
 //! night no shorter.
 
 use super::{
-    clocked::{Ending, FAR, MEASURED, NEAR, STALL, Scene, Setting, Turn},
+    clocked::{Ending, FAR, FAR_PILOT, MEASURED, NEAR, NEAR_PILOT, STALL, Scene, Setting, Turn},
     *,
 };
 
@@ -169,4 +169,61 @@ fn a_member_that_freezes_costs_eight_seconds_at_most() {
         lost_s.iter().all(|&it| it <= 8.0),
         "known bug: a member that freezes costs over 8 s: {lost_s:?}"
     );
+}
+
+/// The seconds that the worst plain plan adds to 42 nights, with each pair of liars and as many lots: on average, and at most.
+fn added_over_the_lots(log: &Log, setting: Setting) -> [f64; 2] {
+    let pairs = Servers::committees().chain(Servers::committees()).map(Servers::others);
+    let added = Vec::from_iter(pairs.zip(0..).map(|(liars, seed)| {
+        let healthy = Scene { seed, ..Scene::healthy(setting) };
+        let one = liars.iter().take(1).collect();
+        let plans = ENDINGS.into_iter().flat_map(|ending| {
+            [Servers::NONE, one].map(|hidden| {
+                let mut turns = vec![Turn { ending, hidden, frames: true, ..STALL }; TURNS as usize];
+                turns[0] = Turn { intervals: u32::MAX, hidden: one, ..turns[0] };
+                Scene { liars, turns, ..healthy.clone() }
+            })
+        });
+        let longest_s = plans.map(|scene| scene.play(&mut log.clone()).seconds).fold(0.0, f64::max);
+        longest_s - healthy.play(&mut log.clone()).seconds
+    }));
+    let [mean_s, most_s] =
+        [added.iter().sum::<f64>() / added.len() as f64, added.into_iter().fold(0.0, f64::max)];
+    let healthy_s = Scene::healthy(setting).play(&mut log.clone()).seconds;
+    println!("{healthy_s:.0} s: liars add {mean_s:.0} s on average, and {most_s:.0} s at most");
+    [mean_s, most_s]
+}
+
+#[test]
+fn two_liars_add_seven_percent_and_three_minutes_to_a_later_night_of_a_pilot_on_average() {
+    for (setting, healthy_s) in [(NEAR_PILOT, 166.0), (FAR_PILOT, 779.0)] {
+        let [mean_s, _] = added_over_the_lots(&after_a_healthy_night(setting), setting);
+        assert!(mean_s <= 0.07 * healthy_s + 180.0);
+    }
+}
+
+#[test]
+fn and_eleven_minutes_at_most_to_its_first() {
+    for setting in [NEAR_PILOT, FAR_PILOT] {
+        let [_, most_s] = added_over_the_lots(&Log::new(), setting);
+        assert!(most_s <= 660.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: liars add more to a full-size night")]
+fn and_seven_percent_and_three_minutes_to_a_full_size_night() {
+    let added = [after_a_healthy_night(MEASURED), Log::new()].map(|log| added_over_the_lots(&log, MEASURED));
+    assert!(
+        added.iter().all(|&[_, most_s]| most_s <= 0.07 * 1939.0 + 180.0),
+        "known bug: liars add more to a full-size night"
+    );
+}
+
+#[test]
+fn a_pilots_first_night_replaces_no_committee_although_it_is_three_tenths_slower_for_no_visible_reason() {
+    for (setting, seed) in [NEAR_PILOT, FAR_PILOT].into_iter().cycle().zip(0..40) {
+        let scene = Scene { seed, slower_unseen: 1.3, ..Scene::healthy(setting) };
+        assert_eq!(scene.play(&mut Log::new()).changes, 0, "{scene:?}");
+    }
 }

@@ -282,15 +282,3 @@ fn nor_does_a_liar_beside_a_crash() {
         assert!(a_liar_and(Mortal::Fickle).map(worst).max() <= Some(8));
     }
 }
-
-#[test]
-#[ignore = "searches for minutes"]
-fn quarrels_before_the_lot_counts_add_few() {
-    let moves = |liar, committee| [spoil_unseen(liar, committee), vec![Move::SendSlowly]].concat();
-    for (liars, mortal) in two_liars().skip(3).step_by(8) {
-        println!(
-            "QQ {}",
-            Search { liars, moves, known: HashMap::new() }.worst(&night_with(liars.others(), 0), mortal)
-        );
-    }
-}

@@ -10,6 +10,10 @@ const CHANGE_S: f64 = 15.0;
 const NEAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 300_000, round_trip_us: 2000 };
 const FAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 118_000, round_trip_us: 20_000 };
 
+fn trips(links: LinkSpeed) -> Trips {
+    Trips { count: WORK.layers * 6 / 5, round_trip_us: links.round_trip_us }
+}
+
 /// An interval's bytes and most of its round trips, and its processor time. Every fourth tenth of the run is
 /// 40% slower than the rest.
 fn healthy_s(links: LinkSpeed, interval: u32) -> f64 {
@@ -38,7 +42,7 @@ impl Log {
                 seconds += CHANGE_S;
                 self.selection(Servers::ALL).unwrap()
             });
-            let scheduled_s = timetable.time_for(WORK, interval * 10_000, links).as_secs_f64();
+            let scheduled_s = timetable.time_for(WORK, trips(links), interval * 10_000, links).as_secs_f64();
             let Some(took_s) = took_s(committee, interval, scheduled_s) else {
                 self.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
                 continue;
@@ -48,8 +52,13 @@ impl Log {
             let mut vote = self.checkpoint(0);
             if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
                 checkpoint.progress_ppm = interval * 10_000;
-                *timing =
-                    timetable.timing(Duration::from_secs_f64(took_s), WORK, (interval - 1) * 10_000, links);
+                *timing = timetable.timing(
+                    Duration::from_secs_f64(took_s),
+                    WORK,
+                    trips(links),
+                    (interval - 1) * 10_000,
+                    links,
+                );
             }
             self.cast(committee, vote);
         }
@@ -205,7 +214,7 @@ fn processors_that_have_become_slower_are_allowed_for() {
     let mut log = Log::new();
     log.healthy_night(NEAR);
     let time_s = |processor_ms| {
-        log.state.timetable(NIGHT).time_for(Work { processor_ms, ..WORK }, 0, NEAR).as_secs_f64()
+        log.state.timetable(NIGHT).time_for(Work { processor_ms, ..WORK }, trips(NEAR), 0, NEAR).as_secs_f64()
     };
     assert!(time_s(WORK.processor_ms + 5000) >= time_s(WORK.processor_ms) + 5.0);
     assert!((time_s(0) - time_s(WORK.processor_ms)).abs() < 0.01);

@@ -6,7 +6,7 @@ use gridlock_protocol::{Charter, Terms, VariantSince, version_of};
 use gridlock_sharing::ServerId;
 
 use super::{Log, servers};
-use crate::run::{RoundTripsUs, Servers, Vote};
+use crate::run::{LinkSpeed, RoundTripsUs, Servers, Vote};
 
 /// Seven cities along a line, in milliseconds. Servers 3 to 7 span 14, and any other five 20 or more.
 const PLACES_MS: [u32; 7] = [0, 6, 20, 23, 26, 30, 34];
@@ -63,6 +63,25 @@ fn two_liars_who_claim_to_be_far_only_stand_by() {
         log.tell_round_trips(honest.others(), |_| [u32::MAX; 7]);
         assert_eq!(log.selection(Servers::ALL), Some(honest));
     }
+}
+
+#[test]
+fn a_committee_gets_the_time_of_its_slowest_link_and_none_for_liars_who_later_seem_far() {
+    let links = LinkSpeed { round_trip_us: 10_000, ..LinkSpeed::default() };
+    let round_trip_us = |log: &Log| log.active().round_trip_us(log.attempt(), links);
+    let (mut log, mut without_reports) = (Log::with_true_reports(), Log::new());
+    log.selection(servers(&[1, 2, 3, 4, 5]));
+    assert_eq!(round_trip_us(&log), 26_000);
+    log.cast(Servers::ALL, Vote::Present);
+    log.tell_round_trips(servers(&[1, 2]), |_| [u32::MAX; 7]);
+    assert_eq!(round_trip_us(&log), 14_000);
+    without_reports.selection(Servers::ALL);
+    assert_eq!(round_trip_us(&without_reports), 2 * links.round_trip_us);
+
+    let (mut nearby, links) = (Log::new(), LinkSpeed { round_trip_us: 1000, ..links });
+    nearby.tell_round_trips(Servers::ALL, |from| [if from.index() < 2 { 7900 } else { 1000 }; 7]);
+    nearby.selection(Servers::ALL);
+    assert_eq!(nearby.active().round_trip_us(nearby.attempt(), links), 2000);
 }
 
 #[test]

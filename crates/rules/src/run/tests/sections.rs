@@ -75,7 +75,7 @@ impl Log {
                 let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
                 let mut vote = self.checkpoint(0);
                 if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
-                    *timing = timetable.timing(took, work, began_ppm, links);
+                    *timing = timetable.timing(took, work, Trips::at_most(work, links), began_ppm, links);
                     began_ppm += step_ppm;
                     checkpoint.progress_ppm = began_ppm;
                 }
