@@ -15,5 +15,7 @@ pub mod memory;
 pub mod planes;
 pub mod select;
 pub mod simd;
+#[cfg(all(feature = "sockets", target_os = "linux"))]
+pub mod sockets;
 pub mod tiles;
 pub mod transpose;

@@ -12,7 +12,7 @@ const FAR_APART: Duration = Duration::from_millis(8);
 
 /// How far apart members are, as a byte that they can vote on: zero if they are near, and otherwise twice the binary
 /// logarithm of the bits that each can send during a trip.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Distance(pub u8);
 
 impl Distance {

@@ -31,6 +31,9 @@ pub trait Stream: Send + Sync {
     /// Makes [`Self::flush`] find little more room than can be sent at once, so that the rest stays where it can be
     /// reordered. Where this is refused, it only costs time.
     fn keep_send_queue_short(&self) {}
+
+    /// Lets a burst leave at once, and not at the stream's usual rate, as long as the link bears that.
+    fn expect_bursts(&mut self) {}
 }
 
 /// See [`Stream::hold_open`].

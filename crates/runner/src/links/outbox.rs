@@ -70,8 +70,9 @@ struct Rank {
 }
 
 impl Outbox {
-    pub fn new(peer: ServerId, wire: Connection, channels: usize, pacer: Option<Arc<Pacer>>) -> Self {
+    pub fn new(peer: ServerId, mut wire: Connection, channels: usize, pacer: Option<Arc<Pacer>>) -> Self {
         wire.stream.keep_send_queue_short();
+        wire.stream.expect_bursts();
         let queue = Queue::new(channels);
         let state = State { queue, wire: Some(wire), is_full: false, is_broken: false, closing_at: None };
         Self { state: state.into(), has_work: Condvar::default(), peer, pacer }

@@ -11,6 +11,9 @@ use std::{
 use gridlock_platform::network::{Connection, Event, Hold, Stream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+#[cfg(target_os = "linux")]
+use super::congestion::{Lossless, use_bbr};
+
 /// The TLS state of one connection, apart from its socket.
 pub trait Session: Send + Sync {
     /// The state itself.
@@ -56,6 +59,8 @@ impl Session for rustls::Connection {
 pub(super) struct TlsStream {
     socket: Arc<TcpStream>,
     session: Box<dyn Session>,
+    #[cfg(target_os = "linux")]
+    lossless: Option<Lossless>,
 }
 
 impl TlsStream {
@@ -63,18 +68,21 @@ impl TlsStream {
     pub fn take_over(socket: Arc<TcpStream>, mut session: Box<dyn Session>) -> io::Result<Connection<Self>> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
-        // CUBIC takes every lost packet for congestion, and one in a thousand halves a run's speed.
         #[cfg(target_os = "linux")]
-        if rustix::net::sockopt::set_tcp_congestion(&*socket, "bbr").is_err() {
-            static WARNING: std::sync::Once = std::sync::Once::new();
-            WARNING
-                .call_once(|| tracing::warn!("runs are slow on links that lose packets: `modprobe tcp_bbr`"));
-        }
+        use_bbr(&socket);
         // Our callers bound what they queue, by flushing after each message.
         session.tls_mut().set_buffer_limit(None);
         let mut inbox = VecDeque::new();
         session.decrypt(&[], &mut inbox)?;
-        Ok(Connection::with_inbox(Box::new(Self { socket, session }), inbox))
+        Ok(Connection::with_inbox(
+            Box::new(Self {
+                socket,
+                session,
+                #[cfg(target_os = "linux")]
+                lossless: None,
+            }),
+            inbox,
+        ))
     }
 
     pub fn tls(&self) -> &rustls::Connection {
@@ -88,6 +96,10 @@ impl Stream for TlsStream {
     }
 
     fn flush(&mut self) -> io::Result<bool> {
+        #[cfg(target_os = "linux")]
+        {
+            self.lossless = self.lossless.take().and_then(|lossless| lossless.look(&self.socket));
+        }
         while self.tls().wants_write() {
             match self.session.tls_mut().write_tls(&mut &*self.socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -123,6 +135,11 @@ impl Stream for TlsStream {
     fn keep_send_queue_short(&self) {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&*self.socket).set_tcp_notsent_lowat(32 << 10).ok();
+    }
+
+    #[cfg(target_os = "linux")]
+    fn expect_bursts(&mut self) {
+        self.lossless = Lossless::begin(&self.socket);
     }
 }
 
