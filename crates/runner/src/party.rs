@@ -27,6 +27,11 @@ impl Distance {
         }
     }
 
+    /// With more lanes, those overlap by themselves, and flights cost more processor time than they save.
+    pub fn has_flights(self, job: &Job) -> bool {
+        self != Self::NEAR && lanes_of_a_shard(job, 1) < Committee::SIZE
+    }
+
     /// All five must get the same, so it has no floating point.
     fn trip_bits(self) -> Option<usize> {
         let halves = self.0.min(2 * 28);
@@ -43,7 +48,8 @@ pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, distance: Distance) ->
     let mut tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots() / shards);
     // A pass takes a worker in every shard, and two more trips, so more must be on their way. They get the spare channels.
     tuning.workers += Tuning::for_lanes(lanes_of_a_shard(job, 1)).channels() - tuning.channels();
-    distance.trip_bits().map_or(tuning, |trip_bits| Tuning { trip_bits, ..tuning.far_apart() })
+    tuning.trip_bits = distance.trip_bits().filter(|_| distance.has_flights(job)).unwrap_or(0);
+    if distance == Distance::NEAR { tuning } else { tuning.far_apart() }
 }
 
 pub(crate) fn committee_of(members: Servers) -> Committee {

@@ -39,7 +39,7 @@ pub(crate) fn with_shards(
         job: books.roster.job.clone(),
         // A worker does not learn when the grace shrinks.
         timeout: cx.allowance(active, attempt).grace.min(LONGEST_GRACE),
-        least_rate: cx.least_rate(),
+        least_rate: cx.least_rate(&books.roster.job),
         placement,
     };
     let site = Site::new(assignment, 0, Some(meter.clone()));
