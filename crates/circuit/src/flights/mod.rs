@@ -18,11 +18,11 @@ use crate::schedule::{Order, Step, with_linear_gates};
 use crate::{Urgency, Way};
 
 /// A flight is full once it takes the link for this part of a trip. Its first gates wait for its last.
-const FLIGHTS_A_TRIP: u64 = 6;
+const FLIGHTS_A_TRIP: u64 = 12;
 /// What a lane's messages cost besides their contents, in bits.
 const MESSAGE_BITS: u64 = 10_000;
 /// A flight is not full before it has this many times that.
-const FEWEST_MESSAGES_WORTH: u64 = 16;
+const FEWEST_MESSAGES_WORTH: u64 = 8;
 /// No flight sends more to one member, even if one lane has all the rows.
 const MOST_BITS_TO_A_PEER: u64 = 1 << 24;
 /// No lane leaves more unread of what one peer has sent up to the lane's own step. The peer may be ahead by as much again.
