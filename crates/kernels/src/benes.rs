@@ -8,7 +8,6 @@
 
 mod route;
 
-use std::array::from_fn;
 use std::ops::Range;
 
 use self::route::Route;
@@ -43,6 +42,11 @@ impl Window {
         &mut self.0[..count]
     }
 
+    #[inline(always)]
+    fn blocks(&mut self) -> &mut [Block] {
+        self.0.as_chunks_mut().0
+    }
+
     /// Lays runs end to end, and clears the rest of the last word.
     pub fn collect<'a>(&mut self, runs: impl Iterator<Item = Run<'a>> + Clone) {
         Level::current().run(Collect(self, runs));
@@ -55,17 +59,22 @@ impl Default for Window {
     }
 }
 
-/// The settings of all swaps.
+/// The settings of all swaps, in the order in which they are needed.
+///
+/// The *inner* stages have gaps of up to a vector, and work on two neighbouring vectors at a time. The *outer* ones are
+/// taken two to a *sweep*, four vectors at a time.
 pub struct Network {
-    /// For each stage with a gap of a vector or more, a word for each two words of the plane.
-    outer: Vec<u64>,
-    /// The other stages work on one vector from each half of the plane at a time, and these are their swaps.
-    inner: Vec<[Block; INNER_STAGES]>,
+    vectors: usize,
+    /// The sweeps on the way in, the inner stages, and the sweeps on the way out.
+    swaps: Vec<Line>,
 }
 
-/// A vector has 2⁹ bits.
-const INNER_LEVELS: usize = (64 * LANES).ilog2() as usize;
-const INNER_STAGES: usize = 2 * INNER_LEVELS - 1;
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Line(Block);
+
+const VECTOR_BITS: usize = 64 * LANES;
+const INNER_STAGES: usize = 2 * VECTOR_BITS.ilog2() as usize + 1;
 
 impl Network {
     /// Moves bit `i` to `destinations[i]`. They must be a permutation. Later bits stay where they are.
@@ -77,96 +86,106 @@ impl Network {
         Level::current().run(Route(to))
     }
 
-    /// Permutes a plane, or undoes that.
-    pub fn apply(&self, plane: &mut Window, is_inverse: bool) {
-        Level::current().run(Apply { network: self, plane, is_inverse });
+    /// Permutes some planes, or undoes that. They share the work of fetching the settings, so up to [`TOGETHER`] are
+    /// quicker than one by one.
+    pub fn apply(&self, planes: &mut [Window], is_inverse: bool) {
+        match is_inverse {
+            false => Level::current().run(Apply::<false>(self, planes)),
+            true => Level::current().run(Apply::<true>(self, planes)),
+        }
+    }
+
+    /// Of each way. If the outer stages are odd in number, the narrowest sweep has an idle one.
+    fn sweeps(&self) -> usize {
+        self.vectors.ilog2() as usize / 2
     }
 }
 
-struct Apply<'a> {
-    network: &'a Network,
-    plane: &'a mut Window,
-    is_inverse: bool,
-}
+/// So many windows stay in the L1 cache.
+pub const TOGETHER: usize = 3;
 
-impl Kernel for Apply<'_> {
+struct Apply<'a, const IS_INVERSE: bool>(&'a Network, &'a mut [Window]);
+
+impl<const IS_INVERSE: bool> Kernel for Apply<'_, IS_INVERSE> {
     type Output = ();
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Network { outer, inner } = self.network;
-        let pairs = inner.len();
-        let plane = self.plane.0[..2 * pairs * LANES].as_chunks_mut::<LANES>().0;
-        let levels = plane.len().ilog2() as usize;
-        let last = 2 * levels - 1;
-        let of_step = |step: usize| {
-            let stage = if self.is_inverse { last - step.min(last) } else { step.min(last) };
-            &outer.as_chunks::<LANES>().0[stage * pairs..][..pairs]
-        };
-        for step in 0..=last {
-            if step == levels {
-                let (first, second) = plane.split_at_mut(pairs);
-                for ((first, second), swaps) in first.iter_mut().zip(second).zip(inner) {
-                    let pair = [V::load(first), V::load(second)];
-                    let [lower, upper] = match self.is_inverse {
-                        true => inner_stages::<V, true>(pair, swaps),
-                        false => inner_stages::<V, false>(pair, swaps),
-                    };
-                    (*first, *second) = (lower.store(), upper.store());
+        let Self(network @ &Network { vectors, .. }, planes) = self;
+        let mut swaps = Swaps::<IS_INVERSE>(&network.swaps);
+        let turn = |turn: usize, count: usize| if IS_INVERSE { count - 1 - turn } else { turn };
+        for step in 0..=2 * network.sweeps() {
+            if step == network.sweeps() {
+                for pair in (0..vectors / 2).map(|pair| turn(pair, vectors / 2)) {
+                    let swaps = swaps.take::<V, INNER_STAGES>();
+                    for plane in &mut *planes {
+                        let pair: &mut [Block; 2] = &mut plane.blocks().as_chunks_mut().0[pair];
+                        let [lower, upper] =
+                            inner_stages([V::load(&pair[0]), V::load(&pair[1])], swaps, IS_INVERSE);
+                        *pair = [lower.store(), upper.store()];
+                    }
                 }
+                continue;
             }
-            let gap = pairs >> step.min(last - step);
-            // The settings come from main memory.
-            let soon = if step + 1 == levels { &inner.as_flattened()[..pairs] } else { of_step(step + 1) };
-            for (pair, (swaps, soon)) in of_step(step).iter().zip(soon).enumerate() {
-                V::prefetch(soon);
-                let lower = pair + (pair & !(gap - 1));
-                let [a, b] = swap([V::load(&plane[lower]), V::load(&plane[lower + gap])], swaps);
-                (plane[lower], plane[lower + gap]) = (a.store(), b.store());
+            let gap = vectors >> (2 * step.min(2 * network.sweeps() - step) + 2);
+            for four in (0..vectors / 4).map(|four| turn(four, vectors / 4)) {
+                let (first, swaps) = (four + 3 * (four & !(gap - 1)), swaps.take::<V, 4>());
+                for plane in &mut *planes {
+                    let blocks = &mut plane.blocks()[first..=first + 3 * gap];
+                    let [mut a, mut b] = [V::load(&blocks[0]), V::load(&blocks[gap])];
+                    let [mut c, mut d] = [V::load(&blocks[2 * gap]), V::load(&blocks[3 * gap])];
+                    if step < network.sweeps() {
+                        ([a, c], [b, d]) = (swap([a, c], &swaps[0]), swap([b, d], &swaps[1]));
+                    }
+                    ([a, b], [c, d]) = (swap([a, b], &swaps[2]), swap([c, d], &swaps[3]));
+                    if step > network.sweeps() {
+                        ([a, c], [b, d]) = (swap([a, c], &swaps[0]), swap([b, d], &swaps[1]));
+                    }
+                    [blocks[0], blocks[gap]] = [a.store(), b.store()];
+                    [blocks[2 * gap], blocks[3 * gap]] = [c.store(), d.store()];
+                }
             }
         }
     }
 }
 
+/// The settings that are still to come. They mostly come from main memory.
+struct Swaps<'a, const IS_INVERSE: bool>(&'a [Line]);
+
+impl<'a, const IS_INVERSE: bool> Swaps<'a, IS_INVERSE> {
+    #[inline(always)]
+    fn take<V: Vector, const N: usize>(&mut self) -> &'a [Line; N] {
+        let taken = if IS_INVERSE { self.0.split_off(self.0.len() - N..) } else { self.0.split_off(..N) };
+        let taken: &[Line; N] = taken.and_then(<[_]>::first_chunk).expect("a setting for each swap");
+        for line in taken {
+            V::prefetch((&raw const line.0).wrapping_offset(if IS_INVERSE { -128 } else { 128 }));
+        }
+        taken
+    }
+}
+
 #[inline(always)]
-fn swap<V: Vector>([lower, upper]: [V; 2], swaps: &Block) -> [V; 2] {
+fn swap<V: Vector>([lower, upper]: [V; 2], Line(swaps): &Line) -> [V; 2] {
     let swaps = V::load(swaps);
     [swaps.select(upper, lower), swaps.select(lower, upper)]
 }
 
-/// Before each stage the bits are dealt so that each faces its partner in the other vector. A swap is then one
-/// instruction a vector, where it would be five within a word.
+/// The first stage also swaps the bits whose places have an odd number of ones, and the last swaps them back. Between
+/// those, two bits that are a gap apart are in different vectors. So a stage only has to turn the second vector until each
+/// bit faces its partner, and is three instructions where swaps within words would be ten.
 #[inline(always)]
-fn inner_stages<V: Vector, const IS_INVERSE: bool>(
-    mut pair: [V; 2],
-    swaps: &[Block; INNER_STAGES],
-) -> [V; 2] {
-    for block in swaps {
-        V::prefetch_after(block);
+fn inner_stages<V: Vector>(pair: [V; 2], swaps: &[Line; INNER_STAGES], is_inverse: bool) -> [V; 2] {
+    let of_step = |step: usize| &swaps[if is_inverse { INNER_STAGES - 1 - step } else { step }];
+    let (mut pair, mut step) = (swap(pair, of_step(0)), 0);
+    // Written out, so that each turn is a constant. Each undoes the one before.
+    macro_rules! stages {
+        ($($turn:literal)*) => {$(
+            step += 1;
+            pair = swap([pair[0], pair[1].turned($turn)], of_step(step));
+        )*};
     }
-    let of_step = |step: usize| &swaps[if IS_INVERSE { INNER_STAGES - 1 - step } else { step }];
-    // Written out, so that each gap is a constant.
-    macro_rules! there_and_back {
-        ($($there:literal)*; $($back:literal)*) => {
-            $(pair = swap(deal(pair, $there), of_step($there));)*
-            $(pair = swap(deal(pair, $back), of_step(INNER_STAGES - $back));)*
-        };
-    }
-    there_and_back!(0 1 2 3 4 5 6 7 8; 8 7 6 5 4 3 2 1);
-    deal(pair, 0)
-}
-
-/// Gives the first vector the lower bit of each pair of this inner stage, and the second the upper. It undoes itself.
-#[inline(always)]
-fn deal<V: Vector>([first, second]: [V; 2], stage: usize) -> [V; 2] {
-    let gap = (32 * LANES) >> stage;
-    if gap < 64 {
-        let lower = V::splat(u64::MAX / ((1 << gap) + 1));
-        return [lower.select(first, second.shl(gap as u32)), lower.select(first.shr(gap as u32), second)];
-    }
-    let (gap, words) = (gap / 64, [first.store(), second.store()]);
-    let word = |lane: usize, upper: usize| words[lane / gap % 2][lane & !gap | upper];
-    [V::load(&from_fn(|lane| word(lane, 0))), V::load(&from_fn(|lane| word(lane, gap)))]
+    stages!(256 384 192 96 48 24 12 6 3 3 6 12 24 48 96 192 384 256);
+    pair
 }
 
 /// Runs are short and far apart, so each is fetched this many before it is needed.
@@ -215,21 +234,27 @@ mod tests {
     }
 
     fn moves_bits_there_and_back(level: Level, destinations: &[u16]) {
-        let (network, before, mut plane) = (Network::new(destinations), noise(1, MOST_WORDS), Window::new());
-        plane.words(MOST_WORDS).copy_from_slice(&before);
-        level.run(Apply { network: &network, plane: &mut plane, is_inverse: false });
-        for from in 0..64 * MOST_WORDS {
+        let (network, before) = (Network::new(destinations), [1, 5].map(|seed| noise(seed, MOST_WORDS)));
+        let mut planes = [Window::new(), Window::new()];
+        (0..2).for_each(|i| planes[i].words(MOST_WORDS).copy_from_slice(&before[i]));
+        level.run(Apply::<false>(&network, &mut planes));
+        for (from, i) in (0..64 * MOST_WORDS).flat_map(|from| [(from, 0), (from, 1)]) {
             let to = destinations.get(from).map_or(from, |&to| to.into());
-            assert_eq!(bit(&before, from), bit(&plane.0, to), "{level:?}, {} bits", destinations.len());
+            assert_eq!(
+                bit(&before[i], from),
+                bit(&planes[i].0, to),
+                "{level:?}, {} bits",
+                destinations.len()
+            );
         }
-        level.run(Apply { network: &network, plane: &mut plane, is_inverse: true });
-        assert_eq!(plane.words(MOST_WORDS), before);
+        level.run(Apply::<true>(&network, &mut planes));
+        assert!((0..2).all(|i| planes[i].words(MOST_WORDS) == before[i]));
     }
 
     #[test]
     fn every_level_permutes_and_undoes_it() {
-        for (level, len) in
-            Level::available().flat_map(|level| [0, 1, 5, 1024, 1025, 1 << 16].map(|len| (level, len)))
+        for (level, len) in Level::available()
+            .flat_map(|level| [0, 1, 5, 1024, 1025, 4000, 5000, 1 << 16].map(|len| (level, len)))
         {
             let (keys, mut order) = (noise(2, len), Vec::from_iter((0..len).map(|bit| bit as u16)));
             moves_bits_there_and_back(level, &order);

@@ -134,6 +134,25 @@ pub(crate) trait Vector: Copy {
         clear.xor(clear.xor(set).and(self))
     }
 
+    /// Each lane gets the word of its `source`. It is only quick if those are constants.
+    #[inline(always)]
+    fn permuted(self, source: impl Fn(usize) -> usize) -> Self {
+        let words = self.store();
+        Self::load(&std::array::from_fn(|lane| words[source(lane)]))
+    }
+
+    /// Bit `i` of the result is bit `i ^ by`. It is only quick if that is a constant.
+    #[inline(always)]
+    fn turned(self, by: usize) -> Self {
+        let mut turned = self.permuted(|lane| lane ^ (by / 64));
+        for gap in [1, 2, 4, 8, 16, 32] {
+            if by & gap as usize != 0 {
+                turned = Self::splat(u64::MAX / ((1 << gap) + 1)).select(turned.shr(gap), turned.shl(gap));
+            }
+        }
+        turned
+    }
+
     /// `self ^ a & b`.
     #[inline(always)]
     fn add_and(self, a: Self, b: Self) -> Self {

@@ -3,7 +3,7 @@
 //! The outer stages of a block send each bit through the subnetwork of its lower or its upper half. Two bits that
 //! enter by one swap must take different halves, and so must two that leave by one. These demands form loops.
 
-use super::{INNER_LEVELS, INNER_STAGES, Network, deal};
+use super::{INNER_STAGES, Line, Network, VECTOR_BITS};
 use crate::simd::{Block, Kernel, LANES, Vector};
 
 /// The destination of each bit. Their number is a power of two.
@@ -19,12 +19,14 @@ impl Kernel for Route {
     #[inline(always)]
     fn run<V: Vector>(self) -> Network {
         let (len, to) = (self.0.len(), self.0);
-        let (levels, pairs) = (len.ilog2() as usize, len / (128 * LANES));
-        let mut outer = vec![0; (levels - INNER_LEVELS) * len / 64];
-        let mut inner = vec![[[0; LANES]; INNER_STAGES]; pairs];
-        let mut stages = outer.chunks_exact_mut(len / 128);
+        let mut network = Network { vectors: len / VECTOR_BITS, swaps: Vec::new() };
+        let (vectors, sweeps) = (network.vectors, network.sweeps());
+        network.swaps = vec![Line::default(); (4 * sweeps + INNER_STAGES) * vectors / 2];
+        let (way_in, rest) = network.swaps.split_at_mut(sweeps * vectors);
+        let (inner, way_out) = rest.split_at_mut(INNER_STAGES * vectors / 2);
+        let (inner, middle) = (inner.as_chunks_mut().0, INNER_STAGES / 2);
         let mut blocks = Blocks { to, from: vec![0; len], entering: vec![0; len], leaving: vec![0; len] };
-        for level in (1..levels).rev() {
+        for level in (1..len.ilog2() as usize).rev() {
             let gap = 1 << level;
             match gap {
                 // Short loops are unrolled if their length is known.
@@ -34,17 +36,20 @@ impl Kernel for Route {
                 16 => blocks.halve(16),
                 _ => blocks.halve(gap),
             }
-            if level < INNER_LEVELS {
-                pack_inner::<V>(&mut inner, INNER_LEVELS - 1 - level, &blocks.entering);
-                pack_inner::<V>(&mut inner, INNER_LEVELS - 1 + level, &blocks.leaving);
+            if gap <= VECTOR_BITS {
+                pack_inner::<V>(inner, middle - level, &blocks.entering, gap);
+                pack_inner::<V>(inner, middle + level, &blocks.leaving, gap);
             } else {
-                pack_outer(stages.next().expect("a stage for each gap"), &blocks.entering, gap);
-                pack_outer(stages.next_back().expect("and another"), &blocks.leaving, gap);
+                let stage = len.ilog2() as usize - 1 - level;
+                let [there, back] =
+                    [stage / 2, sweeps - 1 - stage / 2].map(|it| it * vectors..(it + 1) * vectors);
+                pack_outer(&mut way_in[there], stage % 2 == 0, &blocks.entering, gap / VECTOR_BITS);
+                pack_outer(&mut way_out[back], stage % 2 == 0, &blocks.leaving, gap / VECTOR_BITS);
             }
         }
         let is_odd = Vec::from_iter(blocks.to.iter().map(|&to| to as u8 & 1));
-        pack_inner::<V>(&mut inner, INNER_LEVELS - 1, &is_odd);
-        Network { outer, inner }
+        pack_inner::<V>(inner, middle, &is_odd, 1);
+        network
     }
 }
 
@@ -113,26 +118,41 @@ impl Blocks {
     }
 }
 
-/// Sets a stage to swap the pairs whose lower place has [`UPPER`].
+/// Sets one stage of a sweep to swap the pairs whose lower place has [`UPPER`]. Its `gap` is in vectors.
 #[inline(always)]
-fn pack_outer(swaps: &mut [u64], halves: &[u8], gap: usize) {
-    for (index, swaps) in swaps.iter_mut().enumerate() {
-        *swaps = word(halves, index + (index & !(gap / 64 - 1)));
+fn pack_outer(sweep: &mut [Line], is_wider: bool, halves: &[u8], gap: usize) {
+    let (narrow, other, first_line) = if is_wider { (gap / 2, gap / 2, 0) } else { (gap, 2 * gap, 2) };
+    for (four, swaps) in sweep.as_chunks_mut::<4>().0.iter_mut().enumerate() {
+        let first = four + 3 * (four & !(narrow - 1));
+        swaps[first_line] = Line(block(halves, first));
+        swaps[first_line + 1] = Line(block(halves, first + other));
     }
 }
 
-/// The same for an inner stage. Its settings are dealt as the bits will have been.
+/// The same for an inner stage, whose `gap` is in bits. Its settings are those of the bits that are then in the first vector.
 #[inline(always)]
-fn pack_inner<V: Vector>(inner: &mut [[Block; INNER_STAGES]], stage: usize, halves: &[u8]) {
-    let pairs = inner.len();
-    for (index, swaps) in inner.iter_mut().enumerate() {
-        let block = |index: usize| std::array::from_fn(|lane| word(halves, LANES * index + lane));
-        let mut pair = [V::load(&block(index)), V::load(&block(pairs + index))];
-        for earlier in 0..=stage.min(INNER_STAGES - 1 - stage) {
-            pair = deal(pair, earlier);
+fn pack_inner<V: Vector>(inner: &mut [[Line; INNER_STAGES]], stage: usize, halves: &[u8], gap: usize) {
+    let where_bits = |is_set: &dyn Fn(usize) -> bool| -> Block {
+        std::array::from_fn(|lane| {
+            (0..64).fold(0, |word, bit| word | u64::from(is_set(64 * lane + bit)) << bit)
+        })
+    };
+    let is_odd = V::load(&where_bits(&|place| place.count_ones() % 2 == 1));
+    let is_lower = V::load(&where_bits(&|place| place & gap == 0));
+    for (pair, swaps) in inner.iter_mut().enumerate() {
+        let [first, second] = [V::load(&block(halves, 2 * pair)), V::load(&block(halves, 2 * pair + 1))];
+        swaps[stage].0 = match gap {
+            VECTOR_BITS => first.xor(is_odd),
+            _ => is_lower.select(is_odd.select(second, first), is_odd.select(first, second).turned(gap)),
         }
-        swaps[stage] = pair[0].store();
+        .store();
     }
+}
+
+/// The lowest bits of a vector's worth of bytes.
+#[inline(always)]
+fn block(halves: &[u8], index: usize) -> Block {
+    std::array::from_fn(|lane| word(halves, LANES * index + lane))
 }
 
 /// The lowest bits of 64 bytes.

@@ -37,6 +37,27 @@ impl Avx512 {
     }
 }
 
+/// The number of each byte of a vector.
+const PLACES: [u64; 8] = {
+    let (mut places, mut lane) = ([0; 8], 0);
+    while lane < 8 {
+        places[lane] = 0x0706_0504_0302_0100 + 0x0808_0808_0808_0808 * lane as u64;
+        lane += 1;
+    }
+    places
+};
+
+/// GFNI's matrices for [`Vector::turned`].
+const TURNS_OF_A_BYTE: [i64; 8] = {
+    let (mut matrices, mut entry) = ([0; 8], 0);
+    while entry < 64 {
+        let (by, bit) = (entry / 8, entry % 8);
+        matrices[by] |= 1 << (8 * (7 - bit) + (bit ^ by));
+        entry += 1;
+    }
+    matrices
+};
+
 impl Vector for Avx512 {
     type Sum = __m512i;
 
@@ -73,6 +94,31 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn and(self, other: Self) -> Self {
         Self(unsafe { _mm512_and_si512(self.0, other.0) })
+    }
+
+    #[inline(always)]
+    fn permuted(self, source: impl Fn(usize) -> usize) -> Self {
+        let sources = Self::load(&std::array::from_fn(|lane| source(lane) as u64));
+        Self(unsafe { _mm512_permutexvar_epi64(sources.0, self.0) })
+    }
+
+    #[inline(always)]
+    fn turned(self, by: usize) -> Self {
+        unsafe {
+            let places: __m512i = transmute(PLACES);
+            let mut turned = self.0;
+            if by >= 8 {
+                turned = _mm512_permutexvar_epi8(
+                    _mm512_xor_si512(places, _mm512_set1_epi8((by / 8) as i8)),
+                    turned,
+                );
+            }
+            if !by.is_multiple_of(8) {
+                turned =
+                    _mm512_gf2p8affine_epi64_epi8::<0>(turned, _mm512_set1_epi64(TURNS_OF_A_BYTE[by % 8]));
+            }
+            Self(turned)
+        }
     }
 
     #[inline(always)]

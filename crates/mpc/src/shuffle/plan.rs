@@ -1,13 +1,19 @@
 //! Applying a permutation to millions of rows without waiting for memory.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use gridlock_kernels::benes::{self, Network, Window};
+use gridlock_kernels::benes::{self, Network, TOGETHER, Window};
 use rayon::prelude::*;
 
 use super::matrix::{BitMatrix, CHUNK_ROWS, each_chunk, planes_mut, rows_of};
 use super::permutation::next;
+
+thread_local! {
+    /// A network leaves the bits past a plane's end where they are, so these need no clearing.
+    static WINDOWS: RefCell<Box<[Window; TOGETHER]>> = RefCell::default();
+}
 
 /// A permutation, factored so that every random move stays inside one chunk.
 ///
@@ -90,34 +96,47 @@ impl Plan {
         })
     }
 
-    // These two keep a window on the stack. Inlined, it would be in every frame of rayon's recursion.
-
     /// The sorted planes, end to end between margins.
-    #[inline(never)]
     fn sort_chunk(&self, input: &BitMatrix, chunk: usize) -> Vec<u64> {
-        let ([before, after], mut window) = (Window::MARGINS, Window::new());
+        let ([before, after], words) = (Window::MARGINS, input.chunks[chunk].len() / input.width);
         let mut sorted = Vec::with_capacity(before + input.chunks[chunk].len() + after);
         sorted.resize(before, 0);
-        for plane in input.planes(chunk) {
-            window.words(plane.len()).copy_from_slice(plane);
-            self.sort.get(chunk).inspect(|network| network.apply(&mut window, self.is_inverse));
-            sorted.extend_from_slice(window.words(plane.len()));
+        match self.sort.get(chunk) {
+            None => sorted.extend_from_slice(&input.chunks[chunk]),
+            Some(network) => WINDOWS.with_borrow_mut(|windows| {
+                for planes in input.chunks[chunk].chunks(TOGETHER * words) {
+                    let windows = &mut windows[..planes.len() / words];
+                    windows
+                        .iter_mut()
+                        .zip(planes.chunks(words))
+                        .for_each(|(it, plane)| it.words(words).copy_from_slice(plane));
+                    network.apply(windows, self.is_inverse);
+                    windows.iter_mut().for_each(|window| sorted.extend_from_slice(window.words(words)));
+                }
+            }),
         }
         sorted.resize(sorted.len() + after, 0);
         sorted
     }
 
-    #[inline(never)]
-    fn place_chunk(&self, sorted: &[Vec<u64>], chunk: usize, planes: Vec<&mut [u64]>) {
-        let mut window = Window::new();
-        for (index, plane) in planes.into_iter().enumerate() {
-            window.collect(self.runs[chunk].iter().zip(sorted).enumerate().map(|(source, (run, words))| {
-                let before = Window::MARGINS[0] + index * rows_of(source, self.rows).len().div_ceil(64);
+    fn place_chunk(&self, sorted: &[Vec<u64>], chunk: usize, mut planes: Vec<&mut [u64]>) {
+        let runs = |plane: usize| {
+            self.runs[chunk].iter().zip(sorted).enumerate().map(move |(source, (run, words))| {
+                let before = Window::MARGINS[0] + plane * rows_of(source, self.rows).len().div_ceil(64);
                 benes::Run { words, bits: run.rows_after(64 * before) }
-            }));
-            self.place.get(chunk).inspect(|network| network.apply(&mut window, self.is_inverse));
-            plane.copy_from_slice(window.words(plane.len()));
-        }
+            })
+        };
+        WINDOWS.with_borrow_mut(|windows| {
+            for (planes, first) in planes.chunks_mut(TOGETHER).zip((0..).step_by(TOGETHER)) {
+                let windows = &mut windows[..planes.len()];
+                windows.iter_mut().zip(first..).for_each(|(window, plane)| window.collect(runs(plane)));
+                self.place.get(chunk).inspect(|network| network.apply(windows, self.is_inverse));
+                planes
+                    .iter_mut()
+                    .zip(windows)
+                    .for_each(|(plane, it)| plane.copy_from_slice(it.words(plane.len())));
+            }
+        });
     }
 }
 
