@@ -1,7 +1,9 @@
 //! Carry-save sums within segments: each level halves the terms of every segment in one layer, until two are left.
 //!
-//! A segment's first term takes up the others two by two, in a chain of full adders whose XORs are free. That leaves the
-//! first term, the carries, and perhaps an odd one out.
+//! One term of a segment takes up the later ones two by two, in a chain of full adders whose XORs are free. If the count is
+//! even, an odd one out comes before it. Those two are left, followed by the carries.
+//!
+//! This is a third of all that a small night records, so it is written in few operations: see `journal/fewer-cycles.md`.
 
 use crate::{Bits, Int, Selection, width_of};
 
@@ -19,15 +21,15 @@ pub(crate) struct Thinning {
 }
 
 struct Level {
-    /// Among the terms before it.
-    firsts: Selection,
+    /// Among the terms before it: where each chain starts, and ends. An odd one out is a chain by itself.
+    starts: Selection,
+    ends: Selection,
+    /// The two terms that each adder takes up.
     left: Selection,
     right: Selection,
-    odd: Selection,
     /// Among those after it.
-    next_firsts: Selection,
+    sums: Selection,
     carries: Selection,
-    next_odd: Selection,
 }
 
 /// How many terms a segment of some length has, and which of them are selected.
@@ -44,13 +46,12 @@ impl Thinning {
             select(&|len| count(terms, len), &|i, len| keep(i, count(level, len)))
         };
         let level = |level: usize| Level {
-            firsts: among(level, level, |i, _| i == 0),
-            left: among(level, level, |i, count| i % 2 == 1 && i + 1 < count),
-            right: among(level, level, |i, _| i > 0 && i % 2 == 0),
-            odd: among(level, level, |i, count| i % 2 == 1 && i + 1 == count),
-            next_firsts: among(level + 1, level, |i, _| i == 0),
-            carries: among(level + 1, level, |i, count| i > 0 && 2 * i < count),
-            next_odd: among(level + 1, level, |i, count| 2 * i == count),
+            starts: among(level, level, |i, count| i < chains(count)),
+            ends: among(level, level, |i, count| i + 1 < chains(count) || i + 1 == count),
+            left: among(level, level, |i, count| i >= chains(count) && (count - i) % 2 == 0),
+            right: among(level, level, |i, count| i >= chains(count) && (count - i) % 2 == 1),
+            sums: among(level + 1, level, |i, count| i < chains(count)),
+            carries: among(level + 1, level, |i, count| i >= chains(count)),
         };
         Self {
             longest,
@@ -81,18 +82,21 @@ impl Thinning {
     }
 }
 
+fn chains(terms: usize) -> usize {
+    2 - terms % 2
+}
+
 impl Level {
     /// No term is negative, and no sum has more than `width` bits.
     fn thin(&self, terms: &Int, width: usize) -> Int {
         let mut carry = Bits::constant(self.left.chosen(), false);
         Int::from_fn(0..=(1 << width.min(terms.bits().len() + 1)) - 1, |i| {
             let bit = terms.bit(i);
-            let (odd, earlier) = (bit.compress(&self.odd), bit.earlier_parity());
-            let first = (&bit ^ odd.expand(&self.odd)).parity(&self.firsts).expand(&self.next_firsts);
-            let next = first ^ carry.expand(&self.carries) ^ odd.expand(&self.next_odd);
-            let before = (earlier.compress(&self.firsts).spread(&self.firsts) ^ earlier).compress(&self.left);
-            let left = bit.compress(&self.left);
-            carry = (&left ^ bit.compress(&self.right)).choose(&before, &left);
+            let running = bit.running_parity(&self.starts);
+            let next = running.compress(&self.ends).expand(&self.sums) ^ carry.expand(&self.carries);
+            // If the left term differs from the sum before it, the right one decides.
+            carry =
+                running.compress(&self.left).choose(&bit.compress(&self.right), &bit.compress(&self.left));
             next
         })
     }

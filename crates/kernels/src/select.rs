@@ -4,7 +4,10 @@
 //! Each function returns the new planes end to end. Three planes go through one loop, which keeps
 //! its place in the mask only once.
 
+use std::array::from_fn;
 use std::mem::MaybeUninit;
+
+use crate::simd::{Block, Kernel, LANES, Level, Vector, padded};
 
 /// Public bits that say which positions are meant.
 #[derive(Clone, Copy)]
@@ -37,29 +40,19 @@ pub fn expand(dense: &[&[u64]], mask: Mask) -> Vec<u64> {
 
 /// Like [`expand`], but each bit is repeated up to the next set bit of the mask.
 pub fn spread(dense: &[&[u64]], mask: Mask) -> Vec<u64> {
-    let mut sparse = expand(dense, mask);
-    for plane in sparse.chunks_mut(mask.words.len().max(1)) {
-        // Subtracting a run's first bit borrows, and so leaves ones, up to the next run of zeros.
-        let mut borrow = false;
-        for (word, mask) in plane.iter_mut().zip(mask.words) {
-            let (ones, zeros) = (*word, *word ^ mask);
-            let filled;
-            (filled, borrow) = zeros.borrowing_sub(ones, borrow);
-            *word = (filled | ones) & !zeros;
-        }
-    }
-    sparse
+    running_parities(&Vec::from_iter(expand(dense, mask).chunks(mask.words.len().max(1))), mask)
 }
 
 /// The XOR of the bits of each sparse plane from each set bit of the mask up to the next, or to the end.
 pub fn parity(sparse: &[&[u64]], mask: Mask) -> Vec<u64> {
-    // First the parity of each whole suffix. That of a run is the difference between two of them.
-    let suffixes: Vec<Vec<u64>> = sparse.iter().map(|plane| suffix_parities(plane)).collect();
-    let mut dense = compress(&suffixes.iter().map(Vec::as_slice).collect::<Vec<_>>(), mask);
-    for plane in dense.chunks_mut(mask.ones.div_ceil(64).max(1)) {
-        let mut next = 0;
+    // That of a run is the difference between the parities before its start and before the next.
+    let (earlier, len) = (earlier_parities(sparse), mask.words.len().max(1));
+    let mut dense = compress(&Vec::from_iter(earlier.chunks(len)), mask);
+    let planes = dense.chunks_mut(mask.ones.div_ceil(64).max(1));
+    for ((plane, earlier), sparse) in planes.zip(earlier.chunks(len)).zip(sparse) {
+        let mut next = ((earlier[len - 1] ^ sparse[len - 1]) >> 63) << ((mask.ones - 1) % 64);
         for word in plane.iter_mut().rev() {
-            (*word, next) = (*word ^ (*word >> 1 | next << 63), *word);
+            (*word, next) = (*word ^ *word >> 1 ^ next, *word << 63);
         }
     }
     dense
@@ -67,28 +60,77 @@ pub fn parity(sparse: &[&[u64]], mask: Mask) -> Vec<u64> {
 
 /// For each bit of each plane, the XOR of the bits before it.
 pub fn earlier_parities(planes: &[&[u64]]) -> Vec<u64> {
-    let within_word =
-        |&word: &u64| [1, 2, 4, 8, 16, 32].iter().fold(word, |word, shift| word ^ word << shift);
-    let mut parities = Vec::with_capacity(planes.iter().map(|plane| plane.len()).sum());
-    for plane in planes {
-        let (start, mut earlier) = (parities.len(), 0);
-        parities.extend(plane.iter().map(within_word));
-        for word in &mut parities[start..] {
-            (*word, earlier) = (*word << 1 ^ earlier, (*word >> 63).wrapping_neg() ^ earlier);
-        }
-    }
-    parities
+    Level::current().run(Parities(planes, None))
 }
 
-fn suffix_parities(plane: &[u64]) -> Vec<u64> {
-    let within_word =
-        |&word: &u64| [1, 2, 4, 8, 16, 32].iter().fold(word, |word, shift| word ^ word >> shift);
-    let (mut suffixes, mut later): (Vec<u64>, _) = (plane.iter().map(within_word).collect(), 0);
-    for word in suffixes.iter_mut().rev() {
-        *word ^= later;
-        later = (*word & 1).wrapping_neg();
+/// For each bit of each sparse plane, the XOR of the bits from the last set bit of the mask up to and including itself.
+pub fn running_parities(sparse: &[&[u64]], mask: Mask) -> Vec<u64> {
+    Level::current().run(Parities(sparse, Some(mask.words)))
+}
+
+/// Some planes, and the starts of [`running_parities`]. Without those it gives [`earlier_parities`].
+struct Parities<'a>(&'a [&'a [u64]], Option<&'a [u64]>);
+
+impl Kernel for Parities<'_> {
+    type Output = Vec<u64>;
+
+    #[inline(always)]
+    fn run<V: Vector>(self) -> Vec<u64> {
+        let Self(planes, starts) = self;
+        let mut all = Vec::with_capacity(planes.iter().map(|plane| plane.len()).sum::<usize>() + LANES);
+        for plane in planes {
+            let (end, mut carry) = (all.len() + plane.len(), V::splat(0));
+            for first in (0..plane.len()).step_by(LANES) {
+                let bits = V::load(&block(&plane[first..]));
+                let [running, _] = V::low_and_high(bits.clmul(V::splat(u64::MAX)));
+                let parities = match starts {
+                    None => running.xor(bits).xor(carries(running, V::splat(u64::MAX), &mut carry)),
+                    Some(starts) => {
+                        let starts = V::load(&block(&starts[first..]));
+                        let ones = running.xor(bits).and(starts);
+                        let zeros = ones.xor(starts);
+                        // Subtracting a run's first bit borrows, and so leaves ones, up to the next run of zeros.
+                        let running = running.xor(starts.select(ones, minus(zeros, ones)));
+                        let before_any = starts.select(V::splat(0), minus(starts, V::splat(1)));
+                        running.add_and(before_any, carries(running, before_any, &mut carry))
+                    }
+                };
+                all.extend_from_slice(&parities.store());
+            }
+            all.truncate(end);
+        }
+        all
     }
-    suffixes
+}
+
+/// What comes into each lane, all ones or zeros, if each adds its top bit to what it gets. A lane passes on what it gets
+/// only if the top bit of `goes_on` is set. `carry` comes into the first lane, and becomes what leaves the last.
+#[inline(always)]
+fn carries<V: Vector>(mut sums: V, mut goes_on: V, carry: &mut V) -> V {
+    for gap in [1, 2, 4] {
+        sums = sums.add_and(goes_on, moved_up(sums, gap, V::splat(0)));
+        goes_on = goes_on.and(moved_up(goes_on, gap, V::splat(u64::MAX)));
+    }
+    let sums = sums.add_and(goes_on, *carry);
+    let coming = moved_up(sums, 1, std::mem::replace(carry, sums.permuted(|_| LANES - 1)));
+    minus(V::splat(0), coming.shr(63))
+}
+
+#[inline(always)]
+fn moved_up<V: Vector>(vector: V, lanes: usize, filler: V) -> V {
+    let is_filled = V::load(&from_fn(|lane| u64::from(lane < lanes).wrapping_neg()));
+    is_filled.select(filler, vector.permuted(|lane| lane.saturating_sub(lanes)))
+}
+
+#[inline(always)]
+fn minus<V: Vector>(left: V, right: V) -> V {
+    let [left, right] = [left.store(), right.store()];
+    V::load(&from_fn(|lane| left[lane].wrapping_sub(right[lane])))
+}
+
+#[inline(always)]
+fn block(words: &[u64]) -> Block {
+    words.first_chunk().copied().unwrap_or_else(|| padded(words))
 }
 
 /// `pext` or `pdep`.
@@ -161,13 +203,23 @@ fn append_expanded<const N: usize>(
 ) {
     let (words, last) = (mask.words.len(), mask.ones.div_ceil(64).saturating_sub(1));
     let dense = if mask.ones == 0 { [&[0][..]; N] } else { dense.map(|plane| &plane[..=last]) };
-    let (targets, mut taken) = (spare_planes::<N>(sparse, words), 0usize);
+    const { assert!(cfg!(target_endian = "little")) };
+    // By bytes, so that the bits for most words of the mask are in one unaligned word.
+    let bits_from = |bit: usize| {
+        let at = (bit / 8).min(8 * last);
+        // SAFETY: it is no further than the last word of the plane.
+        let word = |plane: &[u64]| unsafe { plane.as_ptr().byte_add(at).read_unaligned() };
+        dense.map(|plane| word(plane).wrapping_shr((bit - 8 * at) as u32))
+    };
+    let (targets, mut taken) = (spare_planes::<N>(sparse, words), 0);
     for (i, &mask) in mask.words.iter().enumerate() {
-        // Whatever is read past the last bit is not deposited, so the last word may stand in for it.
-        let (low, high) = ((taken / 64).min(last), (taken / 64 + 1).min(last));
+        let mut bits = bits_from(taken);
+        if mask.count_ones() > 56 {
+            let upper = bits_from(taken + 32);
+            (0..N).for_each(|plane| bits[plane] = bits[plane] & u64::from(u32::MAX) | upper[plane] << 32);
+        }
         for plane in 0..N {
-            let window = u128::from(dense[plane][low]) | u128::from(dense[plane][high]) << 64;
-            targets[plane][i].write(deposit((window >> (taken % 64)) as u64, mask));
+            targets[plane][i].write(deposit(bits[plane], mask));
         }
         taken += mask.count_ones() as usize;
     }
@@ -237,7 +289,10 @@ mod tests {
         for words in 0..200 {
             let sparse: Vec<u64> = (0..words).map(|_| random()).collect();
             let mask: Vec<u64> = (0..words)
-                .map(|_| [0, u64::MAX, random(), random() & random() & random()][(random() >> 62) as usize])
+                .map(|_| {
+                    let few = random() & random() & random();
+                    [0, u64::MAX, random(), few, !few][(random() >> 32) as usize % 5]
+                })
                 .collect();
             let wanted: Vec<bool> = bits(&sparse)
                 .into_iter()
@@ -254,9 +309,8 @@ mod tests {
 
             let others: Vec<Vec<u64>> = (0..4).map(|_| (0..words).map(|_| random()).collect()).collect();
             let others: Vec<&[u64]> = others.iter().map(Vec::as_slice).collect();
-            for kernel in
-                [compress, expand, spread, parity, |planes: &[&[u64]], _: Mask| earlier_parities(planes)]
-            {
+            let earlier = |planes: &[&[u64]], _: Mask| earlier_parities(planes);
+            for kernel in [compress, expand, spread, parity, running_parities, earlier] {
                 let one_by_one: Vec<u64> = others.iter().flat_map(|plane| kernel(&[plane], by)).collect();
                 assert_eq!(kernel(&others, by), one_by_one);
             }
@@ -266,6 +320,19 @@ mod tests {
             for ((got, bit), starts) in bits(&back).into_iter().zip(bits(&sparse)).zip(bits(&mask)) {
                 current = if starts { bit } else { current };
                 assert_eq!(got, current);
+            }
+
+            let (running, earlier) = (running_parities(&[&sparse], by), earlier_parities(&[&sparse]));
+            let (mut of_run, mut of_all, mut expected) = (false, false, Vec::new());
+            for (bit, starts) in bits(&sparse).into_iter().zip(bits(&mask)) {
+                of_run = of_run & !starts ^ bit;
+                expected.push((of_run, of_all));
+                of_all ^= bit;
+            }
+            assert!(bits(&running).into_iter().zip(bits(&earlier)).eq(expected));
+            for level in Level::available() {
+                assert_eq!(level.run(Parities(&[&sparse], Some(&mask))), running);
+                assert_eq!(level.run(Parities(&[&sparse], None)), earlier);
             }
 
             let dense = parity(&[&sparse], by);
