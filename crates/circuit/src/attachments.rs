@@ -1,14 +1,34 @@
-//! The attachments of a graph's nodes. Gates that are recorded one after another mostly have the same selection, and
-//! then share it.
+//! The attachments of a graph's nodes. Gates that have the same selection share it.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasherDefault, Hasher};
 
 use crate::Selection;
 use crate::gates::Attachment;
+use crate::span::scattered;
 
 pub(crate) struct Attachments {
     places: Vec<Shared>,
     vacant: Vec<u32>,
-    /// The places of the latest selections, which may hold something else by now.
-    recent: [u32; 4],
+    /// The place of each selection, by its address.
+    selections: HashMap<usize, u32, BuildHasherDefault<OfAddress>>,
+}
+
+#[derive(Default)]
+struct OfAddress(u64);
+
+impl Hasher for OfAddress {
+    fn write_usize(&mut self, address: usize) {
+        self.0 = scattered(address);
+    }
+
+    fn write(&mut self, _: &[u8]) {
+        unreachable!("keys are addresses")
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
 }
 
 #[derive(Default)]
@@ -21,7 +41,11 @@ struct Shared {
 
 impl Attachments {
     pub const fn new() -> Self {
-        Self { places: Vec::new(), vacant: Vec::new(), recent: [0; 4] }
+        Self {
+            places: Vec::new(),
+            vacant: Vec::new(),
+            selections: HashMap::with_hasher(BuildHasherDefault::new()),
+        }
     }
 
     /// Returns its place.
@@ -36,18 +60,13 @@ impl Attachments {
 
     #[inline]
     pub fn add_selection(&mut self, selection: &Selection) -> u32 {
-        for place in self.recent {
-            if let Some(Shared { attachment: Some(Attachment::Selection(held)), users, .. }) =
-                self.places.get_mut(place as usize)
-                && held.is(selection)
-            {
-                *users += 1;
-                return place;
-            }
+        if let Some(&place) = self.selections.get(&selection.address()) {
+            self.places[place as usize].users += 1;
+            return place;
         }
-        let [first, second, third, _] = self.recent;
-        self.recent = [self.add(Attachment::Selection(selection.clone())), first, second, third];
-        self.recent[0]
+        let place = self.add(Attachment::Selection(selection.clone()));
+        self.selections.insert(selection.address(), place);
+        place
     }
 
     pub fn get(&mut self, place: u32) -> &mut Attachment {
@@ -60,7 +79,9 @@ impl Attachments {
         let shared = &mut self.places[place as usize];
         shared.users -= 1;
         if shared.users == 0 {
-            shared.attachment = None;
+            if let Some(Attachment::Selection(selection)) = shared.attachment.take() {
+                self.selections.remove(&selection.address());
+            }
             self.vacant.push(place);
         }
     }
@@ -78,6 +99,6 @@ impl Attachments {
 
     #[cfg(test)]
     pub fn is_empty(&self) -> bool {
-        self.vacant.len() == self.places.len()
+        self.vacant.len() == self.places.len() && self.selections.is_empty()
     }
 }

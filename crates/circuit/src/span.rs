@@ -10,6 +10,12 @@ use rayon::prelude::*;
 
 use crate::Column;
 
+/// A hash of an address. It differs from run to run, so only speed may depend on it.
+pub(crate) fn scattered(address: usize) -> u64 {
+    let product = address as u128 * 0x9E37_79B9_7F4A_7C15;
+    product as u64 ^ (product >> 64) as u64
+}
+
 /// The length of a vector, cut into one consecutive piece for each lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Span(Arc<Vec<usize>>);
@@ -44,14 +50,15 @@ impl Span {
     /// A copy. That of a span which this thread has just asked for is shared.
     #[inline]
     pub(crate) fn on_this_thread(&self) -> Rc<Self> {
+        const SLOTS: usize = 256;
         thread_local! {
-            static RECENT: RefCell<[Option<Rc<Span>>; 4]> = const { RefCell::new([const { None }; 4]) };
+            static RECENT: RefCell<[Option<Rc<Span>>; SLOTS]> = const { RefCell::new([const { None }; SLOTS]) };
         }
         RECENT.with_borrow_mut(|recent| {
-            recent.iter().flatten().find(|span| Arc::ptr_eq(&span.0, &self.0)).cloned().unwrap_or_else(|| {
-                recent.rotate_right(1);
-                recent[0].insert(Rc::new(self.clone())).clone()
-            })
+            match &mut recent[scattered(Arc::as_ptr(&self.0).addr()) as usize % SLOTS] {
+                Some(span) if Arc::ptr_eq(&span.0, &self.0) => span.clone(),
+                other => other.insert(Rc::new(self.clone())).clone(),
+            }
         })
     }
 
@@ -127,6 +134,11 @@ impl Selection {
     /// One lane's mask, as the kernels take it.
     pub(crate) fn mask(&self, lane: usize) -> Mask<'_> {
         Mask { words: self.0.mask[lane].words(), ones: self.chosen().pieces()[lane] }
+    }
+
+    /// The same for all its copies, and for no other selection while one of those lives.
+    pub(crate) fn address(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
     }
 
     /// Whether one is a copy of the other.
