@@ -3,7 +3,6 @@
 //! A multiplexer multiplies one control by every bit of a number, and a shifter every control by every bit. Which
 //! operands are the same column follows from the circuit, so all members find the same groups.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use gridlock_kernels::tiles::{FEWEST_ROWS, TILE_WIDTH, TILE_WORDS, Term, Words, height_for};
@@ -28,51 +27,60 @@ pub(crate) struct Group<'a> {
 
 impl<'a> Group<'a> {
     /// Every gate is in exactly one.
-    pub fn all_of(mut layer: Vec<Gates<'a>>) -> Vec<Self> {
-        let mut uses = BTreeMap::<_, usize>::new();
-        for operand in layer.iter().flat_map(|gates| gates.pairs.as_flattened()) {
-            *uses.entry(identity(operand)).or_default() += 1;
-        }
+    pub fn all_of(layer: &[Gates<'a>]) -> Vec<Self> {
+        let operands = Vec::from_iter(layer.iter().flat_map(|gates| gates.pairs.as_flattened()));
+        let columns = first_uses(&operands);
+        let mut uses = vec![0; operands.len()];
+        columns.iter().for_each(|&column| uses[column] += 1);
+        let mut pairs = columns.as_chunks::<2>().0.to_vec();
+        pairs.iter_mut().filter(|[x, y]| uses[*x] > uses[*y]).for_each(|pair| pair.reverse());
+        let mut rest = &pairs[..];
+        let pairs =
+            Vec::from_iter(layer.iter().map(|it| rest.split_off(..it.pairs.len()).expect("its own pairs")));
+
         // Gates are in one family if a chain of common `y` links them. It has the number of its first gate.
         let mut parents = Vec::from_iter(0..layer.len());
-        let mut first_users = BTreeMap::new();
-        for (number, gates) in layer.iter_mut().enumerate() {
-            for pair in &mut gates.pairs {
-                pair.sort_by_key(|operand| uses[&identity(operand)]);
-                let first_user = *first_users.entry(identity(&pair[1])).or_insert(number);
-                let [theirs, ours] = [first_user, number].map(|gate| root(&parents, gate));
+        let mut first_users = vec![None; operands.len()];
+        for (number, pairs) in pairs.iter().enumerate() {
+            for &[_, y] in *pairs {
+                let [theirs, ours] =
+                    [*first_users[y].get_or_insert(number), number].map(|gate| root(&parents, gate));
                 parents[theirs.max(ours)] = theirs.min(ours);
             }
         }
         let mut order = Vec::from_iter((0..layer.len()).map(|gate| (root(&parents, gate), gate)));
         order.sort_unstable();
 
-        let mut groups = Vec::new();
+        // For each column, the last group that has it as an `x` and as a `y`, and where.
+        let (mut groups, mut places) = (Vec::new(), vec![[(usize::MAX, 0); 2]; operands.len()]);
         for family in order.chunk_by(|left, right| left.0 == right.0) {
             let mut group = Self::default();
             for &(_, gate) in family {
                 if group.x.len().max(group.y.len()).max(group.z.len()) >= MOST_COLUMNS {
                     groups.push(std::mem::take(&mut group).with_fewer_y());
                 }
-                group.add(&layer[gate]);
+                for pair in pairs[gate] {
+                    let [x, y] = [(0, &mut group.x), (1, &mut group.y)].map(|(side, listed)| {
+                        let place = &mut places[pair[side]][side];
+                        if place.0 != groups.len() {
+                            *place = (groups.len(), listed.len());
+                            listed.push(*operands[pair[side]]);
+                        }
+                        place.1
+                    });
+                    group.terms.push(Term { x, y, z: group.z.len() });
+                }
+                group.z.push(layer[gate].z);
             }
             groups.push(group.with_fewer_y());
         }
         groups
     }
 
-    /// One gate by itself.
-    pub fn of(gates: &Gates<'a>) -> Self {
-        let mut group = Self::default();
-        group.add(gates);
-        group.with_fewer_y()
-    }
-
-    fn add(&mut self, gates: &Gates<'a>) {
-        for [x, y] in &gates.pairs {
-            self.terms.push(Term { x: place(&mut self.x, x), y: place(&mut self.y, y), z: self.z.len() });
-        }
-        self.z.push(gates.z);
+    /// One gate by itself, whose operands all differ.
+    pub fn of(Gates { pairs, z }: &Gates<'a>) -> Self {
+        let [x, y] = [0, 1].map(|side| pairs.iter().map(|pair| pair[side]).collect());
+        Self { x, y, z: vec![*z], terms: (0..pairs.len()).map(|i| Term { x: i, y: i, z: 0 }).collect() }
     }
 
     fn with_fewer_y(mut self) -> Self {
@@ -121,17 +129,18 @@ impl<'a> Group<'a> {
     }
 }
 
-/// Addresses differ among members, so they may only be tested for equality.
-fn identity(operand: &Words) -> (usize, usize) {
-    (operand[0].as_ptr().addr(), operand[0].len())
-}
-
-/// Where `operand` is among `operands`, to which it is added if need be.
-fn place<'a>(operands: &mut Vec<Words<'a>>, operand: &Words<'a>) -> usize {
-    operands.iter().position(|known| identity(known) == identity(operand)).unwrap_or_else(|| {
-        operands.push(*operand);
-        operands.len() - 1
-    })
+/// For each operand, the number of the first that is the same column. Addresses differ among members, so nothing else may
+/// depend on them.
+fn first_uses(operands: &[&Words]) -> Vec<usize> {
+    let mut sorted = Vec::from_iter(
+        operands.iter().zip(0..).map(|([plane, ..], i)| (plane.as_ptr().addr(), plane.len(), i)),
+    );
+    sorted.sort_unstable();
+    let mut firsts = vec![0; operands.len()];
+    for uses in sorted.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)) {
+        uses.iter().for_each(|&(.., i)| firsts[i] = uses[0].2);
+    }
+    firsts
 }
 
 fn root(parents: &[usize], mut gate: usize) -> usize {
@@ -170,7 +179,7 @@ mod tests {
             };
             let mut expected = Vec::from_iter(layer.iter().flat_map(products));
             let mut logged = Vec::new();
-            for group in Group::all_of(layer) {
+            for group in Group::all_of(&layer) {
                 prop_assert!(group.x.len() >= group.y.len());
                 for term in &group.terms {
                     let columns = [group.x[term.x], group.y[term.y], group.z[term.z]];
