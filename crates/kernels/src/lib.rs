@@ -10,6 +10,8 @@ pub mod blend;
 pub mod gf63;
 pub mod gf64;
 pub mod gram;
+#[cfg(target_arch = "x86_64")]
+pub mod keystream;
 #[cfg(feature = "memory")]
 pub mod memory;
 pub mod planes;

@@ -1,10 +1,11 @@
 //! Who is on the committee, and the constants of GF(8) that follow from it.
 
 use std::fmt;
+use std::ops::Range;
 
 use gridlock_circuit::Column;
 use gridlock_kernels::planes::{self, Matrix};
-use gridlock_sharing::{Gf8, Pair, ServerId};
+use gridlock_sharing::{Gf8, Pair, Prg, ServerId};
 
 use crate::{Fault, PLANES};
 
@@ -186,6 +187,17 @@ pub(crate) fn add_weighted(shares: &mut [&mut [u64]; PLANES], start: usize, weig
     for plane in (0..PLANES).filter(|&plane| weight.bit(plane)) {
         planes::xor(&mut shares[plane][start..], bits);
     }
+}
+
+/// Adds `weight` times the next keystream to some words of a share.
+pub(crate) fn add_keystream(
+    shares: &mut [&mut [u64]; PLANES],
+    words: Range<usize>,
+    weight: Gf8,
+    prg: &mut Prg,
+) {
+    let planes = shares.iter_mut().enumerate().filter(|&(plane, _)| weight.bit(plane));
+    prg.mask_each(words.len(), planes.map(|(_, plane)| &mut plane[words.clone()]));
 }
 
 /// Adds one plane of `factor · shares` to `target`.

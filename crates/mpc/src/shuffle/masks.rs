@@ -5,7 +5,7 @@ use gridlock_sharing::{Gf8, Prg, Seed};
 use rayon::prelude::*;
 
 use super::matrix::{CHUNK_ROWS, CHUNK_WORDS, TASK_PLANES};
-use crate::committee::{PartyIndex, Trio, add_weighted, planes_mut};
+use crate::committee::{PartyIndex, Trio, add_keystream, planes_mut};
 use crate::party::Party;
 use crate::{Committee, PLANES};
 
@@ -43,10 +43,10 @@ impl Masks {
         let random_column = |column| {
             let mut shares = Column::zeros(PLANES, rows);
             for (chunk, first) in (0..shares.plane_words()).step_by(CHUNK_WORDS).enumerate() {
-                let bits = &mut [0; CHUNK_WORDS][..CHUNK_WORDS.min(shares.plane_words() - first)];
+                let words = first..shares.plane_words().min(first + CHUNK_WORDS);
                 for (seed, weight) in &self.trios {
-                    keystream(seed, column, chunk).fill(bits);
-                    add_weighted(&mut planes_mut(&mut shares), first, *weight, bits);
+                    let prg = &mut keystream(seed, column, chunk);
+                    add_keystream(&mut planes_mut(&mut shares), words.clone(), *weight, prg);
                 }
             }
             shares.clear_tail();
