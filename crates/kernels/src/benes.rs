@@ -79,11 +79,15 @@ const INNER_STAGES: usize = 2 * VECTOR_BITS.ilog2() as usize + 1;
 impl Network {
     /// Moves bit `i` to `destinations[i]`. They must be a permutation. Later bits stay where they are.
     pub fn new(destinations: &[u16]) -> Self {
+        Self::at(Level::current(), destinations)
+    }
+
+    fn at(level: Level, destinations: &[u16]) -> Self {
         let words = destinations.len().div_ceil(64).next_power_of_two().max(2 * LANES);
         assert!(words <= MOST_WORDS);
         let mut to = destinations.to_vec();
         to.extend((to.len()..64 * words).map(|bit| bit as u16));
-        Level::current().run(Route(to))
+        level.run(Route(to, level))
     }
 
     /// Permutes some planes, or undoes that. They share the work of fetching the settings, so up to [`TOGETHER`] are
@@ -234,7 +238,8 @@ mod tests {
     }
 
     fn moves_bits_there_and_back(level: Level, destinations: &[u16]) {
-        let (network, before) = (Network::new(destinations), [1, 5].map(|seed| noise(seed, MOST_WORDS)));
+        let (network, before) =
+            (Network::at(level, destinations), [1, 5].map(|seed| noise(seed, MOST_WORDS)));
         let mut planes = [Window::new(), Window::new()];
         (0..2).for_each(|i| planes[i].words(MOST_WORDS).copy_from_slice(&before[i]));
         level.run(Apply::<false>(&network, &mut planes));

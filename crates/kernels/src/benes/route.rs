@@ -3,11 +3,14 @@
 //! The outer stages of a block send each bit through the subnetwork of its lower or its upper half. Two bits that
 //! enter by one swap must take different halves, and so must two that leave by one. These demands form loops.
 
-use super::{INNER_STAGES, Line, Network, VECTOR_BITS};
-use crate::simd::{Block, Kernel, LANES, Vector};
+#[cfg(target_arch = "x86_64")]
+mod small;
 
-/// The destination of each bit. Their number is a power of two.
-pub(super) struct Route(pub Vec<u16>);
+use super::{INNER_STAGES, Line, Network, VECTOR_BITS};
+use crate::simd::{Block, Kernel, LANES, Level, Vector};
+
+/// The destination of each bit, whose number is a power of two, and the level that this runs at.
+pub(super) struct Route(pub Vec<u16>, pub Level);
 
 const LOWER: u8 = 0;
 const UPPER: u8 = 1;
@@ -26,9 +29,18 @@ impl Kernel for Route {
         let (inner, way_out) = rest.split_at_mut(INNER_STAGES * vectors / 2);
         let (inner, middle) = (inner.as_chunks_mut().0, INNER_STAGES / 2);
         let mut blocks = Blocks { to, from: vec![0; len], entering: vec![0; len], leaving: vec![0; len] };
-        for level in (1..len.ilog2() as usize).rev() {
+        #[cfg(target_arch = "x86_64")]
+        let mut small = None;
+        for level in (0..len.ilog2() as usize).rev() {
             let gap = 1 << level;
             match gap {
+                #[cfg(target_arch = "x86_64")]
+                _ if gap < small::BITS && self.1 == Level::Avx512 => {
+                    let small = small.get_or_insert_with(|| small::SmallBlocks::new(&blocks.to));
+                    // SAFETY: that level has the instructions.
+                    unsafe { small.halve(gap, &mut blocks.entering, &mut blocks.leaving) }
+                }
+                1 => blocks.leaving.iter_mut().zip(&blocks.to).for_each(|(half, &to)| *half = to as u8 & 1),
                 // Short loops are unrolled if their length is known.
                 2 => blocks.halve(2),
                 4 => blocks.halve(4),
@@ -38,17 +50,16 @@ impl Kernel for Route {
             }
             if gap <= VECTOR_BITS {
                 pack_inner::<V>(inner, middle - level, &blocks.entering, gap);
+                // The middle stage is both, and has the settings for leaving.
                 pack_inner::<V>(inner, middle + level, &blocks.leaving, gap);
             } else {
                 let stage = len.ilog2() as usize - 1 - level;
                 let [there, back] =
                     [stage / 2, sweeps - 1 - stage / 2].map(|it| it * vectors..(it + 1) * vectors);
-                pack_outer(&mut way_in[there], stage % 2 == 0, &blocks.entering, gap / VECTOR_BITS);
-                pack_outer(&mut way_out[back], stage % 2 == 0, &blocks.leaving, gap / VECTOR_BITS);
+                pack_outer(&mut way_in[there], stage.is_multiple_of(2), &blocks.entering, gap / VECTOR_BITS);
+                pack_outer(&mut way_out[back], stage.is_multiple_of(2), &blocks.leaving, gap / VECTOR_BITS);
             }
         }
-        let is_odd = Vec::from_iter(blocks.to.iter().map(|&to| to as u8 & 1));
-        pack_inner::<V>(inner, middle, &is_odd, 1);
         network
     }
 }
