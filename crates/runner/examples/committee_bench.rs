@@ -63,8 +63,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     args.member.join(
         me,
         Tuning::for_lanes(args.lanes).for_slots(job(args.firms).slots()),
-        |member, bytes_sent| {
-            let mut bench = Bench { me, member, bytes_sent };
+        |member, control| {
+            let mut bench = Bench { me, member, bytes_sent: &|| control.bytes_sent() };
             let wanted = |part| args.only.is_none_or(|only| only == part);
             if wanted(Part::And) {
                 bench.gates(

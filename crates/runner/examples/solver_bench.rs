@@ -7,7 +7,7 @@
 
 mod common;
 
-use std::{error::Error, fs, path::PathBuf, time::Instant};
+use std::{error::Error, fs, num::NonZeroUsize, path::PathBuf, time::Instant};
 
 use clap::Parser;
 use gridlock_circuit::{Backend, Clear, Column};
@@ -15,6 +15,7 @@ use gridlock_clearing::{Job, Landmark, PartId, Run, lanes_for, mock_up};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{Member, PLANES, Tuning};
 use gridlock_protocol::{decode, encode};
+use gridlock_runner::standalone::Control;
 
 use self::common::{MemberArgs, cpu_ns, job};
 
@@ -46,6 +47,9 @@ struct Args {
     /// Send gates in flights, planned for links that carry so many bits during a trip.
     #[arg(long, default_value_t = 0)]
     trip_bits: usize,
+    /// Spare slow members in only one step of so many, to compare. A run does in every step.
+    #[arg(long, default_value = "1")]
+    spare_every: NonZeroUsize,
     /// A folder for the states to start from, which otherwise are worked out each time.
     #[arg(long)]
     keep: Option<PathBuf>,
@@ -63,8 +67,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let run = resume(&job, start(&args, &job)?)?;
     let tuning = Tuning::for_lanes(args.lanes.unwrap_or(lanes_for(&job))).for_slots(job.slots());
     let tuning = if args.far_apart { tuning.far_apart() } else { tuning };
-    args.member.join(me, Tuning { trip_bits: args.trip_bits, ..tuning }, |member, bytes_sent| {
-        measure(run, args.steps, member, bytes_sent)
+    args.member.join(me, Tuning { trip_bits: args.trip_bits, ..tuning }, |member, control| {
+        measure(run, &args, member, control)
     })
 }
 
@@ -107,27 +111,31 @@ fn resume(job: &Job, (cursor, parts): Checkpoint) -> Result<Run, gridlock_cleari
 /// Prints a line for each step. The first also sets up the routes, and touches the memory.
 fn measure(
     mut run: Run,
-    steps: usize,
+    args: &Args,
     member: &mut Member,
-    bytes_sent: &dyn Fn() -> u64,
+    control: &mut Control,
 ) -> Result<(), Box<dyn Error>> {
     let _pages = KeepFreedPages::for_now();
-    for step in 0..steps {
+    for step in 0..args.steps {
+        let slow = Vec::from(control.spare_the_slow(member)?);
+        let spared = if step % args.spare_every == 0 { &slow[..] } else { &[] };
+        member.spare(spared)?;
         // A coin is a barrier, so that all five start their watches together.
         member.coin()?;
         let began = Instant::now();
         let cpu_before = cpu_ns();
-        let bytes_before = bytes_sent();
+        let bytes_before = control.bytes_sent();
         let layers_before = run.cost().layers();
         run.step(member)?;
         member.coin()?;
         println!(
-            "{} step {step}: {:.2} s, {:.1} s CPU, {} MB, {} layers",
+            "{} step {step}: {:.2} s, {:.1} s CPU, {} MB, {} layers, spared {spared:?}, {:.1?}",
             run.phase(),
             began.elapsed().as_secs_f64(),
             (cpu_ns() - cpu_before) / 1e9,
-            (bytes_sent() - bytes_before) / 1_000_000,
+            (control.bytes_sent() - bytes_before) / 1_000_000,
             run.cost().layers() - layers_before,
+            control.round_trips(),
         );
     }
     member.open(&Column::zeros(PLANES, 1))?;

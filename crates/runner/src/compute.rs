@@ -15,14 +15,15 @@ use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::VariantSince;
-use gridlock_rules::run::{Complaint, Lot, RunFault, Timing, Vote};
+use gridlock_rules::run::{Complaint, Lot, Timing, Vote};
 
 use crate::{
+    agreement::agree_on_the_medians,
     checkpoint::{self, Sealer},
     checkpoint_writer::Work,
     circuit::{Circuit, Start},
     intervals::{self, Interval},
-    links::{ControlMessage, TlsChannel, TlsTransport},
+    links::{TlsChannel, TlsTransport},
     member::{MemberContext, computing},
     own_seeds,
     pages::{Allowance, resident_bytes},
@@ -30,6 +31,7 @@ use crate::{
     reseal::{BookSeeds, Resealed},
     results,
     shards::{Leader, Order, with_shards},
+    sparing::Sparing,
 };
 
 /// Beyond this, a step of the join may free a good part of a gigabyte just before its checkpoint takes as much.
@@ -70,7 +72,7 @@ fn lead<'a>(
     let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
     let keys = deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
-    let distance = Distance(agree_on_the_median(&mut control, cx.distance().0)?);
+    let distance = Distance(agree_on_the_medians(&mut control, [cx.distance().0])?[0]);
     let tuning = tuning_of_a_shard(job, fabric.shards(), distance);
     Order::Join { distance, seeds: keys.seeds.clone().into() }.give(&fabric);
     let transport = cx.middleware.transport(Arc::new(lanes));
@@ -122,31 +124,12 @@ fn lead<'a>(
     write(evaluator.seal_result(run, coins)?)
 }
 
-/// Whether three members are in favour.
-pub(crate) fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
-    Ok(agree_on_the_median(control, is_in_favour.into())? != 0)
-}
-
-/// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
-/// vote is caught there, before honest members can go different ways. Two liars cannot take the median outside
-/// the honest votes.
-pub(crate) fn agree_on_the_median(control: &mut TlsChannel, vote: u8) -> Result<u8, Complaint> {
-    let theirs = control.swap(ControlMessage::Preference.topic(), &[vote])?;
-    let mut votes = Vec::from_iter(theirs.iter().map(|(_, vote)| vote[0]).chain([vote]));
-    votes.sort_unstable();
-    let median = votes[votes.len() / 2];
-    let conclusions = control.swap(ControlMessage::Conclusion.topic(), &[median])?;
-    match conclusions.iter().find(|(_, conclusion)| conclusion[0] != median) {
-        Some((peer, _)) => Err(RunFault::CheckFailed.by(*peer)),
-        None => Ok(median),
-    }
-}
-
 impl<'a> Evaluator<'a> {
     fn take_all_steps(&mut self, run: &mut dyn Circuit, mut sealer: Sealer<Timing>) -> Result<(), Complaint> {
         let context @ MemberContext { cx, active, .. } = self.context;
         let mut interval = Interval::first(context.selected_at);
         let mut allowance = Allowance::default();
+        let mut sparing = Sparing::default();
         let is_large = context.books.roster.job.slots() > MANY_SLOTS;
         while !run.is_done() {
             let is_iterating = run.is_iterating();
@@ -164,7 +147,7 @@ impl<'a> Evaluator<'a> {
             let is_in_favour = sealer.is_idle()
                 && self.is_log_up_to_date()
                 && interval.has_lasted(context, sealer.last_bytes());
-            if !run.is_done() && agree(&mut self.control, is_in_favour)? {
+            if !run.is_done() && sparing.vote(&mut self.control, &mut self.member, is_in_favour)? {
                 let timing = interval.end(context);
                 context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
                 tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");

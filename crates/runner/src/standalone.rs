@@ -15,13 +15,38 @@ use gridlock_platform::thread;
 use gridlock_protocol::{Charter, Digest, SecretKey};
 
 use crate::{
-    links::{Links, Meter, Plan, Port, TlsNetwork},
+    links::{Links, Meter, Plan, Port, TlsChannel, TlsNetwork},
     party::committee_of,
+    sparing::Sparing,
 };
-use gridlock_rules::run::Servers;
+use gridlock_rules::run::{Complaint, Servers};
+use gridlock_sharing::ServerId;
 
-/// Joins a committee. `work` gets the member, and a way to ask how
-/// many bytes it has sent. The link is paced if it is said to carry at least `least_rate` bytes a second.
+/// A member's links, beside the channels of its circuit.
+pub struct Control {
+    channel: TlsChannel,
+    meter: Arc<Meter>,
+    sparing: Sparing,
+}
+
+impl Control {
+    /// So far.
+    pub fn bytes_sent(&self) -> u64 {
+        self.meter.bytes_sent()
+    }
+
+    /// How long each peer has taken to answer of late.
+    pub fn round_trips(&self) -> Vec<(ServerId, Duration)> {
+        self.channel.round_trips()
+    }
+
+    /// Votes as members do between two steps of a run, and says who is spared.
+    pub fn spare_the_slow(&mut self, member: &mut Member) -> Result<Servers, Complaint> {
+        self.sparing.vote(&mut self.channel, member, false).map(|_| self.sparing.spared())
+    }
+}
+
+/// Joins a committee. The link is paced if it is said to carry at least `least_rate` bytes a second.
 pub fn with_member<T>(
     charter: Arc<Charter>,
     key: &SecretKey,
@@ -29,13 +54,14 @@ pub fn with_member<T>(
     members: Servers,
     tuning: Tuning,
     least_rate: Option<f64>,
-    work: impl FnOnce(&mut Member, &dyn Fn() -> u64) -> T,
+    work: impl FnOnce(&mut Member, &mut Control) -> T,
 ) -> io::Result<T> {
     let network = Box::new(TlsNetwork::new(charter.clone(), key, listener)?);
     let (port, meter) = (Port::new(&charter, key, network)?, Arc::new(Meter::default()));
     let links = connect(&port, members, tuning.channels(), least_rate, &meter)?;
     let member = Member::new(port.me, committee_of(members), &[0; 32], tuning, Arc::new(links.lanes));
-    Ok(work(&mut member.map_err(io::Error::other)?, &|| meter.bytes_sent()))
+    let mut control = Control { channel: links.control, meter, sparing: Sparing::default() };
+    Ok(work(&mut member.map_err(io::Error::other)?, &mut control))
 }
 
 pub(crate) fn connect(

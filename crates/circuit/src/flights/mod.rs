@@ -288,7 +288,11 @@ mod tests {
         let input = gates.push(Operation::Known, 0, 0, []);
         (0..chain).fold(input, |last, _| gates.push(Operation::Sum, 64, 0, [last, last]));
         others.iter().for_each(|&size| _ = gates.push(Operation::Sum, size, 0, [input, input]));
-        let (order, _) = in_flights(&gates, Sharding { shards: 1, lanes: 1, trip_bits: None }, trip_bits)?;
+        let (order, _) = in_flights(
+            &gates,
+            Sharding { shards: 1, lanes: 1, pairs_layers: true, trip_bits: None },
+            trip_bits,
+        )?;
         Some(
             order
                 .iter()

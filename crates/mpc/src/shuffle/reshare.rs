@@ -15,7 +15,7 @@ use super::matrix::{BitMatrix, CHUNK_ROWS};
 use super::path::HOPS;
 use super::worker::{Packing, WINDOW_BYTES};
 use crate::committee::{PartyIndex, Trio, add_weighted, planes_mut};
-use crate::party::{Party, RoleOrder};
+use crate::party::{Party, RoleOrder, Spared};
 use crate::{Fault, MAX_MESSAGE_BYTES, Tag, Topic, Tuning};
 
 const ANSWER: Tag = Tag { topic: Topic::ExchangeReturn, from_king: true };
@@ -42,7 +42,13 @@ struct Portion {
 
 impl Reshare {
     /// `lanes` are the rows that each lane keeps. Any others go to the holders, whose king is the first.
-    pub fn new(holders: [PartyIndex; 3], packing: Packing, lanes: &[Range<usize>], tuning: Tuning) -> Self {
+    pub fn new(
+        holders: [PartyIndex; 3],
+        packing: Packing,
+        lanes: &[Range<usize>],
+        tuning: Tuning,
+        spared: Spared,
+    ) -> Self {
         let Packing { width, rows } = packing;
         // Nothing holds back a king who answers a member that is no holder, so all must fit in one window.
         let fits = width * rows.div_ceil(8) <= WINDOW_BYTES;
@@ -50,7 +56,7 @@ impl Reshare {
         let mut reshare = Self { holders, width, portions: Vec::new(), lanes: Vec::new() };
         let (longest, mut done) = (packing.chunks_a_message() * CHUNK_ROWS, 0);
         for (lane, kept) in lanes.iter().enumerate() {
-            let trio = RoleOrder::of(lane, 0).trio();
+            let trio = RoleOrder::of(lane, 0, spared).trio();
             let kings = Vec::from_iter(holders.into_iter().filter(|&holder| trio.contains(holder)));
             let king = kings[(lane + lane / Trio::COUNT) % kings.len()];
             reshare.add(done..kept.end.min(rows), longest, king, trio, Some(lane));
@@ -184,7 +190,7 @@ mod tests {
             let party = &mut member.exchanges().workers[0].party;
             let share = holders.contains(&party.me()).then(|| BitMatrix::build(2, packing.rows, |_, _| ()));
             let (pads, mut table) = (Masks::draw(party), vec![Column::zeros(PLANES, packing.rows); 2]);
-            let reshare = Reshare::new(holders, packing, &lanes, party.tuning);
+            let reshare = Reshare::new(holders, packing, &lanes, party.tuning, Spared::default());
             Ok(reshare.run(party, share.as_ref(), &pads, &mut table, |_, _| ())?)
         });
         assert!(outcomes.iter().all(Result::is_ok));

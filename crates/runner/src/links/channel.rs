@@ -1,8 +1,11 @@
 //! One thread's ordered stream of messages to and from each of the four other members.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use gridlock_circuit::Urgency;
@@ -38,6 +41,12 @@ impl TlsChannel {
 
     pub fn peers(&self) -> Vec<ServerId> {
         self.multiplexer.peers.into()
+    }
+
+    /// How long each peer has taken to answer of late, on the connections that all channels share.
+    pub fn round_trips(&self) -> Vec<(ServerId, Duration)> {
+        let peers = self.multiplexer.peers.iter();
+        peers.filter_map(|peer| Some((peer, self.multiplexer.round_trip(peer)?))).collect()
     }
 
     /// Queues a message. It waits only if the peer has left a whole window unread.

@@ -4,9 +4,19 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Header {
     /// `length` bytes follow.
-    Message { channel: u16, topic: u32, length: u64 },
+    Message {
+        channel: u16,
+        topic: u32,
+        length: u64,
+    },
     /// The channel's owner has taken this much in all, counted by [`charge`].
-    Credit { channel: u16, taken: u64 },
+    Credit {
+        channel: u16,
+        taken: u64,
+    },
+    /// Asks for a [`Self::Pong`].
+    Ping,
+    Pong,
 }
 
 /// What a message counts against its channel's window. The addition stands for the bookkeeping, so that a
@@ -22,6 +32,8 @@ impl Header {
         let (kind, channel, topic, number) = match self {
             Self::Message { channel, topic, length } => (0, channel, topic, length),
             Self::Credit { channel, taken } => (1, channel, 0, taken),
+            Self::Ping => (2, 0, 0, 0),
+            Self::Pong => (3, 0, 0, 0),
         };
         (kind | u128::from(channel) << 16 | u128::from(topic) << 32 | u128::from(number) << 64).to_le_bytes()
     }
@@ -31,7 +43,9 @@ impl Header {
         let (channel, topic, number) = ((all >> 16) as u16, (all >> 32) as u32, (all >> 64) as u64);
         let header = match all as u16 {
             0 => Self::Message { channel, topic, length: number },
-            _ => Self::Credit { channel, taken: number },
+            1 => Self::Credit { channel, taken: number },
+            2 => Self::Ping,
+            _ => Self::Pong,
         };
         (header.encode() == bytes).then_some(header)
     }

@@ -10,15 +10,16 @@ use std::{
     time::Duration,
 };
 
-use gridlock_mpc::{MAX_MESSAGE_BYTES, Tuning};
+use gridlock_mpc::{Committee, MAX_MESSAGE_BYTES, Tuning};
 use gridlock_platform::network::{Connection, Event, Hold};
-use gridlock_platform::sync::{MutexGuard, unlocked};
+use gridlock_platform::sync::{Mutex, MutexGuard, unlocked};
 use gridlock_platform::thread::JoinHandle;
 use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
 use super::{
+    echo::{Echo, PING_EVERY},
     frame::Header,
     inbox::{Inbox, InboxState},
     incoming::{Incoming, Reader},
@@ -36,6 +37,7 @@ pub(super) struct Multiplexer {
     /// By peer.
     outboxes: [Option<Outbox>; ServerId::COUNT],
     incoming: [Option<Incoming>; ServerId::COUNT],
+    echoes: [Mutex<Echo>; ServerId::COUNT],
     /// With several lanes some owner is nearly always asleep, so the receiving threads could never stand back.
     owners_may_read: bool,
     /// By channel.
@@ -74,6 +76,7 @@ impl Connections {
         let multiplexer = Arc::new(Multiplexer {
             peers,
             incoming: by_peer,
+            echoes: Default::default(),
             owners_may_read: channels < Tuning::for_lanes(2).channels(),
             outboxes,
             inboxes: (0..channels).map(|_| Inbox::default()).collect(),
@@ -87,6 +90,11 @@ impl Connections {
             connections.senders.push(sender);
             let receiver = connections.spawn("link-receiver", move |shared| shared.receive(peer))?;
             connections.receivers.push(receiver);
+        }
+        // With fewer lanes nobody can be spared.
+        if channels > Tuning::for_lanes(Committee::SIZE).channels() {
+            let pinger = connections.spawn("link-pinger", Multiplexer::ping)?;
+            connections.receivers.push(pinger);
         }
         Ok(connections)
     }
@@ -127,6 +135,11 @@ impl Multiplexer {
         self.outboxes[peer.index()].as_ref().expect("it is a member")
     }
 
+    /// The mean of late, if it has been measured.
+    pub fn round_trip(&self, peer: ServerId) -> Option<Duration> {
+        self.echoes[peer.index()].lock().round_trip()
+    }
+
     /// Waits a moment at most for something from `peer`. The caller owns `inbox`, and has locked its `state`.
     pub fn wait(&self, inbox: &Inbox, state: &mut MutexGuard<'_, InboxState>, peer: ServerId) {
         let incoming = self.incoming(peer);
@@ -138,6 +151,15 @@ impl Multiplexer {
 
     fn incoming(&self, peer: ServerId) -> &Incoming {
         self.incoming[peer.index()].as_ref().expect("it is a member")
+    }
+
+    /// By the clock alone. A thread that wakes for messages would ask only while the peer is awake.
+    fn ping(&self) {
+        while !self.is_stopped.load(Relaxed) {
+            let due = self.peers.iter().filter(|peer| self.echoes[peer.index()].lock().ping(clock::now()));
+            due.for_each(|peer| self.outbox(peer).signal(Header::Ping));
+            thread::sleep(PING_EVERY);
+        }
     }
 
     fn receive(&self, peer: ServerId) {
@@ -203,6 +225,8 @@ impl Multiplexer {
                         return Err(malformed);
                     }
                 }
+                Header::Ping => self.outbox(peer).signal(Header::Pong),
+                Header::Pong => self.echoes[peer.index()].lock().note_pong(clock::now()),
                 Header::Credit { channel, taken } => {
                     let inbox = inbox(channel)?;
                     if taken > self.outbox(peer).departed(channel) {

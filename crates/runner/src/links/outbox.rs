@@ -51,6 +51,8 @@ struct State {
 struct Queue {
     /// By channel, the latest credit that has not left. They go before all messages.
     credits: Vec<(u16, u64)>,
+    /// So do a ping and a pong, one of each at most.
+    signals: Vec<Header>,
     /// Each channel's messages, in order.
     channels: Vec<VecDeque<(Rank, Vec<u8>)>>,
     /// By channel, the charge of all messages that have left.
@@ -88,6 +90,14 @@ impl Outbox {
         self.enqueue(|queue| {
             queue.credits.retain(|&(earlier, _)| earlier != channel);
             queue.credits.push((channel, taken));
+        });
+    }
+
+    /// Sends a ping or a pong.
+    pub fn signal(&self, signal: Header) {
+        self.enqueue(|queue| {
+            queue.signals.retain(|&earlier| earlier != signal);
+            queue.signals.push(signal);
         });
     }
 
@@ -172,7 +182,8 @@ impl Outbox {
 
 impl State {
     fn has_work(&self) -> bool {
-        self.is_full || !self.queue.credits.is_empty() || !self.queue.heads.is_empty()
+        let Queue { credits, signals, heads, .. } = &self.queue;
+        self.is_full || !credits.is_empty() || !signals.is_empty() || !heads.is_empty()
     }
 }
 
@@ -197,8 +208,9 @@ impl Queue {
 
     /// The frames of the next write. Long messages do not slip past the pacer behind a short one.
     fn take(&mut self) -> Vec<Vec<u8>> {
-        let credit = |(channel, taken)| Header::Credit { channel, taken }.encode().to_vec();
-        let (mut frames, mut bytes) = (Vec::from_iter(self.credits.drain(..).map(credit)), 0);
+        let credits = self.credits.drain(..).map(|(channel, taken)| Header::Credit { channel, taken });
+        let headers = credits.chain(self.signals.drain(..));
+        let (mut frames, mut bytes) = (Vec::from_iter(headers.map(|it| it.encode().to_vec())), 0);
         let is_short = self.first().is_some_and(|rank| rank.is_short);
         while bytes < WRITE_BYTES
             && self.first().is_some_and(|rank| rank.is_short || !is_short)

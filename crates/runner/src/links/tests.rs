@@ -20,7 +20,7 @@ use crate::testing;
 const ONE: ServerId = ServerId::ALL[0];
 const TWO: ServerId = ServerId::ALL[1];
 
-fn ports() -> (Arc<gridlock_protocol::Charter>, Vec<Port>) {
+pub(crate) fn ports() -> (Arc<gridlock_protocol::Charter>, Vec<Port>) {
     ports_after(|_| {})
 }
 
@@ -215,13 +215,25 @@ fn a_dealing_gives_each_member_its_own_seeds_of_one_set() {
 }
 
 #[test]
+fn members_with_five_lanes_measure_their_round_trips_to_all_four() {
+    committee_with(gridlock_mpc::Tuning::for_lanes(5).channels(), |_, links, _| {
+        while links.control.round_trips().len() < 4 {
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
+}
+
+fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
+    crate::agreement::agree_on_the_medians(control, [is_in_favour.into()]).map(|[median]| median != 0)
+}
+
+#[test]
 fn three_members_carry_a_vote_and_one_who_splits_it_is_caught() {
-    let in_favour =
-        |count| committee(|me, links, _| crate::compute::agree(&mut links.control, me.get() <= count));
+    let in_favour = |count| committee(|me, links, _| agree(&mut links.control, me.get() <= count));
     assert_eq!([2, 3].map(in_favour), [[Ok(false); 5], [Ok(true); 5]]);
     let outcomes = committee(|me, Links { control, .. }, _| {
         if me != ONE {
-            return crate::compute::agree(control, me.get() <= 3).is_err();
+            return agree(control, me.get() <= 3).is_err();
         }
         for topic in [ControlMessage::Preference, ControlMessage::Conclusion].map(ControlMessage::topic) {
             control
@@ -237,7 +249,9 @@ fn three_members_carry_a_vote_and_one_who_splits_it_is_caught() {
 #[test]
 fn two_members_cannot_take_the_median_outside_the_other_votes() {
     let median = |votes: [u8; 5]| {
-        committee(|me, links, _| crate::compute::agree_on_the_median(&mut links.control, votes[me.index()]))
+        committee(|me, links, _| {
+            crate::agreement::agree_on_the_medians(&mut links.control, [votes[me.index()]]).map(|[it]| it)
+        })
     };
     assert_eq!([[255, 41, 255, 40, 42], [0, 41, 0, 40, 42]].map(median), [[Ok(42); 5], [Ok(40); 5]]);
 }

@@ -138,6 +138,7 @@ fn follow<'a>(
                 kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
                 run.step(member)?;
             }
+            (Order::Spare(slow), _) => member.spare(&Vec::from(slow)).map_err(Abort::from)?,
             (Order::Mark(ids), Some(run)) => {
                 let part = |(id, label)| Part { label, own: run.part(&id), vectors: run.vectors(&id) };
                 let mark = member.mark(ids.into_iter().map(part).collect()).map_err(Abort::from)?;
@@ -149,6 +150,86 @@ fn follow<'a>(
                 return Ok(member.leave_the_other_shards().map_err(Abort::from)?);
             }
             (Order::Join { .. }, _) | (_, None) => return Err(Error::Failed),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
+    use gridlock_clearing::{Coins, Mode, Participant, rehearse};
+    use gridlock_mpc_harness::{Harness, Secret};
+    use gridlock_rules::run::Servers;
+    use gridlock_sharing::Seeds;
+
+    use super::*;
+    use crate::{checkpoint::Sealer, links::tests::ports, shards::Leader, sparing::Sparing, standalone};
+
+    /// Three firms in a circle.
+    fn night() -> (Job, Vec<u8>) {
+        let books = [0, 1, 2].map(|firm: u64| {
+            let entry = |side, other: u64, debtor: u64| Entry {
+                side,
+                counterparty: FirmTag(1 + other % 3),
+                reference: ReferenceTag(debtor % 3),
+                amount_cents: 100 + debtor % 3,
+            };
+            let entries = [entry(Side::Payable, firm + 1, firm), entry(Side::Receivable, firm + 2, firm + 2)];
+            Book::lay_out(&entries, Padding::default()).unwrap()
+        });
+        let firms =
+            (1..).zip(&books).map(|(tag, book)| Participant::up_to_date(FirmTag(tag), book.shape)).collect();
+        let job = Job {
+            firms,
+            mode: Mode::Fixed,
+            audited: false,
+            coins: Coins::default(),
+            matching: Default::default(),
+        };
+        (job, books.iter().flat_map(|book| book.bytes.clone()).collect())
+    }
+
+    /// A real run has five lanes only from 655,360 slots a shard, so this plays the first shard's part.
+    #[test]
+    fn a_night_is_the_same_if_who_is_spared_changes_while_shards_seal_checkpoints() {
+        let ((job, input), (_, ports), harness, seeds) = (night(), ports(), Harness::new(5), Seeds::deal());
+        let members: Servers = harness.committee.members().into_iter().collect();
+        let secret = Secret::new(8 * input.len(), Column::from_bytes(&input).words());
+        let turns = [&[][..], &[0], &[0, 3], &[4], &[4]]
+            .map(|seats| Servers::from_iter(seats.iter().map(|&seat| harness.committee.members()[seat])));
+        let outcomes = harness.run_shards(2, |me, member| {
+            let (fabric, seeds) = (member.fabric(), seeds.held_by(me));
+            if fabric.shard() > 0 {
+                thread::scope(|scope| follow(scope, &(), &fabric, member, &job, &seeds)).unwrap();
+                return Ok(None);
+            }
+            let mut links =
+                standalone::connect(&ports[me.index()], members, 0, None, &Arc::default()).unwrap();
+            let mut run = Leader::begin(&(), &fabric, &job, Start::Input(secret.share(me))).unwrap();
+            let mut sparing = Sparing::default();
+            thread::scope(|scope| {
+                let mut sealer =
+                    Sealer::start(scope, &seeds, Default::default(), |_| {}, |it, ()| drop(it.unwrap()));
+                for (step, slow) in turns.into_iter().cycle().enumerate() {
+                    run.step(member).unwrap();
+                    if run.is_done() {
+                        break;
+                    }
+                    let own = slow.without(me);
+                    if sparing.vote_on(own, &mut links.control, member, step % 3 == 0).unwrap() {
+                        sealer.begin(member, &*run, ()).unwrap();
+                    }
+                    assert_eq!(sparing.spared(), slow);
+                }
+            });
+            let statements = run.finish().statements;
+            member.leave_the_other_shards()?;
+            Ok(Some((Column::from_words(1, statements.len(), member.open(&statements)?).to_bytes(), links)))
+        });
+        let expected = rehearse(&job, &input, |_| {}).unwrap().statements;
+        for shards in outcomes {
+            assert!(shards.iter().all(Result::is_ok));
+            assert_eq!(shards[0].as_ref().unwrap().as_ref().unwrap().0, expected);
         }
     }
 }

@@ -3,6 +3,7 @@
 use gridlock_circuit::{Abort, Backend, Column, Fabric, ShardLost};
 use gridlock_clearing::{Coins, Cost, Error, Job, Missed, Output, PartId};
 use gridlock_protocol::{decode, encode};
+use gridlock_rules::run::Servers;
 use gridlock_sharing::{HeldSeeds, Label};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,8 @@ pub(crate) enum Order {
     /// Take a part of the input, or of a checkpoint with this cursor and these parts.
     Begin(Coins, Option<(Vec<u8>, Vec<PartId>)>),
     Step,
+    /// From the next step on, wait for these members in no lane.
+    Spare(Servers),
     /// Verify, and seal its rows of these parts under these labels, in the background.
     Mark(Vec<(PartId, Label)>),
     /// Hand over the result, and verify for the last time.
