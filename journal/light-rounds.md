@@ -7,7 +7,8 @@
 The splitting is a fifth of a full-size night, and its result almost never counts. We looked for another design with its guarantee, at a third of its cost. **We found none.**
 What we built takes 15% fewer gates.
 
-Gates and trips are counted by `examples/costs.rs`, on a padded `market` of 400,000 firms or of 2,000 (the *pilot*). Nothing here was timed on servers. Rows and paths are from plaintext models of made-up flows, in thousandths of the first table.
+Gates and trips are counted by `examples/costs.rs`, on a padded `market` of 400,000 firms or of 2,000 (the *pilot*). The change was not timed on servers. Before it, a full-size night on five machines spent 654 of its 3,830 s in the splitting, and its long steps took 6 to 11 ms for each MB that a member sent.
+Rows and paths are from plaintext models of made-up flows, in thousandths of the first table.
 
 ## What it guarantees
 
@@ -50,6 +51,7 @@ A light round has 40 bits an arc for 52, since nothing is added up. It has no ro
 
 On six kinds of flow among 2,000 firms, in 30 draws each, paths were 0.67 to 1.06 times as long as before if one arc in 300 was short. They were 0.87 to 1.21 times as long if nearly all firms were out of balance.
 We also rehearsed 14 economies and attacks without any sweeps, in the first form. Two fell back on the splitting, and left honest firms 96.1% for 84.9%, and 101.07% for 101.01%.
+With sweeps and a fresh seed each, `tools/quality.py` lost at most 1.4e-6 on its 18 shapes, and left honest firms all of their share under 66 of its 67 attacks on `nightly`. Under [`dense-fed-net`](attacks-on-the-shorter-descent.md) they kept 24%, for 8.5% before.
 
 **Our first form had an overflow, which no test saw.** The outside joined in the last whole round. But arcs from firms that only pay to firms that are only paid need two rounds: one joins them to the outside's, and the next nets them.
 Beside 2,000 such colluders, honest firms kept 69%. And only an owner's last block has its arc from the outside, so a long book lost 256 rows a round. It used to have eleven rounds for that. Both have tests now.
