@@ -7,15 +7,26 @@
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use gridlock_kernels::sockets::retransmissions;
 use gridlock_platform::clock;
-use rustix::net::sockopt::set_tcp_congestion;
+#[cfg(target_os = "linux")]
+use {gridlock_kernels::sockets::retransmissions, rustix::net::sockopt::set_tcp_congestion};
 
 /// CUBIC gets over a loss in about this time.
 const RECOVERY: Duration = Duration::from_secs(10);
 /// So many more are let pass. A peer that acknowledges late causes a few.
 const SPARE_LOSSES: u32 = 8;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+#[cfg(not(target_os = "linux"))]
+fn retransmissions(_: &TcpStream) -> Option<u32> {
+    None
+}
+
+/// Other systems keep their own.
+#[cfg(not(target_os = "linux"))]
+fn set_tcp_congestion(_: &TcpStream, _: &str) -> std::io::Result<()> {
+    Ok(())
+}
 
 pub(super) fn use_bbr(socket: &TcpStream) {
     if set_tcp_congestion(socket, "bbr").is_err() {
@@ -63,8 +74,6 @@ impl Lossless {
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
-
     use super::*;
 
     /// For how many of some seconds it keeps CUBIC, with so many losses in each.
@@ -89,8 +98,9 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
     fn the_system_counts_no_retransmission_on_a_new_connection() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         assert_eq!(retransmissions(&TcpStream::connect(listener.local_addr().unwrap()).unwrap()), Some(0));
     }
 }

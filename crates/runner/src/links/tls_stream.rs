@@ -11,7 +11,6 @@ use std::{
 use gridlock_platform::network::{Connection, Event, Hold, Stream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-#[cfg(target_os = "linux")]
 use super::congestion::{Lossless, use_bbr};
 
 /// The TLS state of one connection, apart from its socket.
@@ -59,7 +58,6 @@ impl Session for rustls::Connection {
 pub(super) struct TlsStream {
     socket: Arc<TcpStream>,
     session: Box<dyn Session>,
-    #[cfg(target_os = "linux")]
     lossless: Option<Lossless>,
 }
 
@@ -68,21 +66,12 @@ impl TlsStream {
     pub fn take_over(socket: Arc<TcpStream>, mut session: Box<dyn Session>) -> io::Result<Connection<Self>> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
-        #[cfg(target_os = "linux")]
         use_bbr(&socket);
         // Our callers bound what they queue, by flushing after each message.
         session.tls_mut().set_buffer_limit(None);
         let mut inbox = VecDeque::new();
         session.decrypt(&[], &mut inbox)?;
-        Ok(Connection::with_inbox(
-            Box::new(Self {
-                socket,
-                session,
-                #[cfg(target_os = "linux")]
-                lossless: None,
-            }),
-            inbox,
-        ))
+        Ok(Connection::with_inbox(Box::new(Self { socket, session, lossless: None }), inbox))
     }
 
     pub fn tls(&self) -> &rustls::Connection {
@@ -96,10 +85,7 @@ impl Stream for TlsStream {
     }
 
     fn flush(&mut self) -> io::Result<bool> {
-        #[cfg(target_os = "linux")]
-        {
-            self.lossless = self.lossless.take().and_then(|lossless| lossless.look(&self.socket));
-        }
+        self.lossless = self.lossless.take().and_then(|lossless| lossless.look(&self.socket));
         while self.tls().wants_write() {
             match self.session.tls_mut().write_tls(&mut &*self.socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -137,7 +123,6 @@ impl Stream for TlsStream {
         socket2::SockRef::from(&*self.socket).set_tcp_notsent_lowat(32 << 10).ok();
     }
 
-    #[cfg(target_os = "linux")]
     fn expect_bursts(&mut self) {
         self.lossless = Lossless::begin(&self.socket);
     }
