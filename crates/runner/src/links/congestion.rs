@@ -2,7 +2,7 @@
 //!
 //! BBR paces a connection at the rate that it has had, which is a quarter of a member's link, so a burst to one peer crawls.
 //! CUBIC sends it at once. But CUBIC takes every lost packet for congestion, and one in a thousand halves a run's speed.
-//! So a connection has CUBIC until it loses packets, and BBR from then on. See `journal/flights.md`.
+//! So a connection has BBR while it loses packets, and otherwise CUBIC. See `journal/flights.md`.
 
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
@@ -35,40 +35,43 @@ pub(super) fn use_bbr(socket: &TcpStream) {
     }
 }
 
-/// A connection that has CUBIC.
-pub(super) struct Lossless {
+/// What a connection has lost of late.
+pub(super) struct Losses {
     looked_at: Instant,
     retransmissions: u32,
-    /// When it will have got over those.
+    /// When CUBIC would have got over those.
     recovered_at: Instant,
+    has_bbr: bool,
 }
 
-impl Lossless {
+impl Losses {
     /// Gives it CUBIC, if the system allows that.
     pub fn begin(socket: &TcpStream) -> Option<Self> {
         let (retransmissions, now) = (retransmissions(socket)?, clock::now());
         set_tcp_congestion(socket, "cubic").ok()?;
-        Some(Self { looked_at: now, retransmissions, recovered_at: now })
+        Some(Self { looked_at: now, retransmissions, recovered_at: now, has_bbr: false })
     }
 
-    /// Gives it BBR once it has lost too much, and then returns `None`.
-    pub fn look(mut self, socket: &TcpStream) -> Option<Self> {
-        let now = clock::now();
-        if now < self.looked_at + LOOK_EVERY
-            || retransmissions(socket).is_some_and(|all| self.bears(all, now))
-        {
-            return Some(self);
+    /// Changes its congestion control if that is due.
+    pub fn look(&mut self, socket: &TcpStream) {
+        let (now, had_bbr) = (clock::now(), self.has_bbr);
+        if now >= self.looked_at + LOOK_EVERY {
+            self.count(retransmissions(socket).unwrap_or(self.retransmissions), now);
         }
-        use_bbr(socket);
-        None
+        match (had_bbr, self.has_bbr) {
+            (false, true) => use_bbr(socket),
+            (true, false) => drop(set_tcp_congestion(socket, "cubic")),
+            _ => {}
+        }
     }
 
-    fn bears(&mut self, retransmissions: u32, now: Instant) -> bool {
+    fn count(&mut self, retransmissions: u32, now: Instant) {
         let lost =
             retransmissions.wrapping_sub(std::mem::replace(&mut self.retransmissions, retransmissions));
-        self.looked_at = now;
-        self.recovered_at = self.recovered_at.max(now) + lost.min(SPARE_LOSSES + 1) * RECOVERY;
-        self.recovered_at <= now + SPARE_LOSSES * RECOVERY
+        let debt = self.recovered_at.saturating_duration_since(now) + lost * RECOVERY;
+        let most = SPARE_LOSSES * RECOVERY;
+        (self.looked_at, self.recovered_at) = (now, now + debt.min(most));
+        self.has_bbr = debt > if self.has_bbr { most / 2 } else { most };
     }
 }
 
@@ -76,25 +79,24 @@ impl Lossless {
 mod tests {
     use super::*;
 
-    /// For how many of some seconds it keeps CUBIC, with so many losses in each.
-    fn seconds_borne(losses: impl Iterator<Item = u32>) -> usize {
+    /// The seconds of an hour in which it has BBR, with so many losses in each.
+    fn seconds_with_bbr(lost: impl Fn(u32) -> u32) -> Vec<u32> {
         let (mut now, mut all) = (Instant::now(), 0);
-        let mut connection = Lossless { looked_at: now, retransmissions: 0, recovered_at: now };
-        let bears = |lost: &u32| {
-            (now, all) = (now + Duration::from_secs(1), all + lost);
-            connection.bears(all, now)
+        let mut losses = Losses { looked_at: now, retransmissions: 0, recovered_at: now, has_bbr: false };
+        let has_bbr = |&second: &u32| {
+            (now, all) = (now + Duration::from_secs(1), all + lost(second));
+            losses.count(all, now);
+            losses.has_bbr
         };
-        losses.take_while(bears).count()
+        (0..3600).filter(has_bbr).collect()
     }
 
     #[test]
-    fn rare_losses_are_borne_and_a_long_quiet_excuses_no_later_ones() {
-        assert_eq!(seconds_borne((0..3600).map(|second| u32::from(second % 10 == 0))), 3600);
-        assert_eq!(seconds_borne((0..3600).map(|_| 1)), 8);
-        assert_eq!(
-            seconds_borne((0..3600).map(|second| if second < 3000 { 0 } else { u32::MAX / 600 })),
-            3000
-        );
+    fn a_connection_has_bbr_only_while_it_keeps_losing_packets() {
+        assert!(seconds_with_bbr(|second| u32::from(second % 10 == 0)).is_empty());
+        assert_eq!(seconds_with_bbr(|_| 1), Vec::from_iter(8..3600));
+        let one_burst = |second| if second == 3000 { u32::MAX } else { 0 };
+        assert_eq!(seconds_with_bbr(one_burst), Vec::from_iter(3000..3040));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::{
 use gridlock_platform::network::{Connection, Event, Hold, Stream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::congestion::{Lossless, use_bbr};
+use super::congestion::{Losses, use_bbr};
 
 /// The TLS state of one connection, apart from its socket.
 pub trait Session: Send + Sync {
@@ -58,7 +58,7 @@ impl Session for rustls::Connection {
 pub(super) struct TlsStream {
     socket: Arc<TcpStream>,
     session: Box<dyn Session>,
-    lossless: Option<Lossless>,
+    losses: Option<Losses>,
 }
 
 impl TlsStream {
@@ -71,7 +71,7 @@ impl TlsStream {
         session.tls_mut().set_buffer_limit(None);
         let mut inbox = VecDeque::new();
         session.decrypt(&[], &mut inbox)?;
-        Ok(Connection::with_inbox(Box::new(Self { socket, session, lossless: None }), inbox))
+        Ok(Connection::with_inbox(Box::new(Self { socket, session, losses: None }), inbox))
     }
 
     pub fn tls(&self) -> &rustls::Connection {
@@ -85,7 +85,7 @@ impl Stream for TlsStream {
     }
 
     fn flush(&mut self) -> io::Result<bool> {
-        self.lossless = self.lossless.take().and_then(|lossless| lossless.look(&self.socket));
+        self.losses.iter_mut().for_each(|losses| losses.look(&self.socket));
         while self.tls().wants_write() {
             match self.session.tls_mut().write_tls(&mut &*self.socket) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -124,7 +124,7 @@ impl Stream for TlsStream {
     }
 
     fn expect_bursts(&mut self) {
-        self.lossless = Lossless::begin(&self.socket);
+        self.losses = Losses::begin(&self.socket);
     }
 }
 
