@@ -18,7 +18,7 @@ We gave it the best case. From the logs of healthy nights we took every stretch 
 | 2,000 firms, 1 Gbit/s and 3 ms, on one busy machine | 89% | −8 to +4% |
 | 6,000 firms, 200 Mbit/s and 3 ms, on the same | 79% | −7 to +6% |
 | 2,000 firms, 100 Mbit/s and 30 ms, on the same | 53% | −8 to +16% |
-| The join of 400,000 firms, on rented machines of eight cores | **34%** | **−15 to +50%** |
+| The first 34 minutes of 400,000 firms, on rented machines of eight cores | **27%** | **−17 to +49%** |
 
 On the rented machines, levels of the join's sort with the same bytes and layers took 4.1 to 7.0 s. The best of 21 rehearsals would be at the quick end of that. In the model, a timetable that is 15% too quick
 costs a healthy night 11%, in 35 changes. And a run that operators close on request has no time before its cutoff, so the present timetable would have to stay. We did not build it.
@@ -34,8 +34,9 @@ So a rule either gives liars all the room that healthy machines may need, or sea
 | 1.2 times its floors | 1,939 | 2,083 | 485 and 613 |
 | 0.8 times, so that all 21 sit and the quickest stays | 2,086 | 2,107 | 389 and 544 |
 
-The second row looked like a bargain. But on the rented machines a healthy join took 1.26 times its floors, and iterations of the descent 3.0 to 7.5 s where their floors are about 3.5. Five percent of the packets were sent again, and hosts took up to 2.5 cores away in bursts.
-So healthy first nights would pay the 7.5% of the third row, and they are far more common than liars. Even that row misses the aim of 316 s. Large nights keep their timetable.
+The second row looked like a bargain. But on the rented machines a healthy join took 1.25 times its floors, and the descent 1.10. Five percent of the packets were sent again, and hosts took up to 2.5 cores away in bursts.
+By replay, those 34 minutes fell at most 29 s behind the present timetable, and would have fallen 57 s behind the second row's. That is about the whole reserve. The present one gave them only 1.21 times what they took.
+So healthy first nights would often pay the 7.5% of the third row, and they are far more common than liars. Even that row misses the aim of 316 s. Large nights keep their timetable.
 
 | Also considered | Why not |
 |---|---|
@@ -55,7 +56,7 @@ So healthy first nights would pay the 7.5% of the third row, and they are far mo
 | 2,000 firms at 30 ms | 0.88 | 1.93 | 1.70 | 0.8 |
 
 Those are replays of logs, with the night's mean of trips a layer and each member's own round trip. A factor of 1.2 would have used 1.8 s. We left the room, since the rented machines needed it.
-The cap does not apply from 10 GB a member. In the join on those machines it would not have raised the reserve's use, which was 9.7 s.
+The cap does not apply from 10 GB a member. On those machines it would have changed next to nothing.
 
 A trip counts with the slowest link of the best committee on hand, so nobody is late for distance. **We first took that figure as the log had it.** All committees under 8 ms are equal there, so liars nearby could have reported 7.9. It is now bounded by twice a member's own.
 
@@ -63,7 +64,7 @@ A trip counts with the slowest link of the best committee on hand, so nobody is 
 It returns once all committees on hand have failed.
 
 **Without patience, work earns no time while a seal is overdue.** Liars held back their part in a checkpoint while the circuit did the next interval, and threw away both. A seal now has seven times its link time and 20 round trips.
-Small seals took 0.03 to 0.5 s nearby, and 0.2 to 1.9 s between cities. The slowest on the rented machines took 7.0 s for 242 MB, and would have been up to 2 s overdue.
+Most seals took 0.03 to 0.5 s nearby, and 0.2 to 1.9 s between cities. The slowest on the rented machines took 7.0 s for 242 MB, and would have been up to 2 s overdue.
 
 None of the three changes the log's rules, or what is opened. They change what a member reports as an interval's time, and when it gives up.
 
@@ -98,6 +99,8 @@ cargo bench -p gridlock-adversary --bench faults --profile dev -- --firms 100 al
 ## A crash or a freeze
 
 At full size the grace, the selection and the set-up [take 8.8 s](cheap-takeovers.md#a-dead-member-at-full-size) with no work lost. [Longer intervals](paying-for-checkpoints.md) lose 7 s on average, and save 70 s on every night, so we kept them.
+
+On the rented machines at full size, a member that lost its disk cost about 23 s, and one whose machine vanished 21 s. Of those, 10 and 14 s were lost work.
 
 We had planned that the successor should connect and agree on keys ahead. We killed two members of a pilot at 30 ms and 100 Mbit/s:
 
