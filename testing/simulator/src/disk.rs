@@ -24,6 +24,8 @@ pub struct DiskState {
     pub has_refused: bool,
     /// Added to every sync.
     pub delay_ms: u64,
+    /// Otherwise one sync in a hundred takes up to 300 ms.
+    pub is_steady: bool,
     /// Added to the write of a snapshot. A large one has many pieces, between which other writes get their turns.
     pub time_for_a_snapshot: Option<Duration>,
     /// After so many more, every read of a value fails.
@@ -67,7 +69,7 @@ impl Mounted {
         drop(platform.spawn(async move {
             let mut group = Vec::new();
             while queued.recv_many(&mut group, 64).await > 0 {
-                let slowest_ms = if rng.one_in(100) { 300 } else { 6 };
+                let slowest_ms = if rng.one_in(100) && !disk.lock().is_steady { 300 } else { 6 };
                 let delay_ms = disk.lock().delay_ms;
                 rng.pause(delay_ms + 1..delay_ms + slowest_ms).await;
                 let mut replies = Vec::new();

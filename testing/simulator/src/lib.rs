@@ -30,6 +30,7 @@ mod os;
 mod questions;
 mod results;
 mod runner;
+mod rush;
 mod scenarios;
 mod slow_links;
 mod voting;

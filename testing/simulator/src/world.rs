@@ -75,7 +75,9 @@ pub struct NetworkFaults {
     pub abstaining: BTreeSet<ServerId>,
     /// Added to the way of every message between servers.
     pub distance_ms: u64,
-    /// The same on run ports, for whatever these send or receive.
+    /// Every way takes about 10 ms, in place of 10 to 40.
+    pub is_one_region: bool,
+    /// As the distance, but on run ports, for whatever these send or receive.
     pub far_ms: std::collections::BTreeMap<ServerId, u64>,
     /// What each stream between two operators' run ports carries.
     pub run_bytes_a_second: Option<u32>,
@@ -464,7 +466,10 @@ impl World {
             (is_lost, network_faults.slow.contains(&from) || network_faults.slow.contains(&to))
         };
         let distance_ms = self.network_faults.lock().distance_ms;
-        self.rng.pause(if is_slow { 300..2500 } else { distance_ms + 10..distance_ms + 40 }).await;
+        let way_ms = if self.network_faults.lock().is_one_region { 9..12 } else { 10..40 };
+        self.rng
+            .pause(if is_slow { 300..2500 } else { distance_ms + way_ms.start..distance_ms + way_ms.end })
+            .await;
         !is_lost
     }
 

@@ -14,8 +14,12 @@ pub const IDLE_WAIT: Duration = Duration::from_millis(750);
 const IDLE_AFTER_BLOCKS: usize = 2;
 /// It is busy after so many blocks with entries.
 const BUSY_AFTER_BLOCKS: usize = 8;
-/// Entries wait for no others once they have this much payload, as those of some 80 books do.
-pub const FULL_BYTES: usize = 32 << 10;
+/// Entries wait for no others once they have this much payload, as those of some 10 books do.
+pub const FULL_BYTES: usize = 4 << 10;
+/// While firms keep overlapping they gather for so long even then, so that near servers make at most 20 views a second.
+pub const LEAST_GATHERING: Duration = Duration::from_millis(50);
+/// An entry's way to the leader takes about one part in so many of a vote, in which two messages are witnessed.
+const WAYS_A_VOTE: u32 = 5;
 /// The longest that they gather, unless the log is busy. Then they do for the leader's whole wait.
 pub const MAX_BATCHING: Duration = Duration::from_millis(150);
 
@@ -55,6 +59,11 @@ impl Pace {
         let empty_blocks = self.blocks.range(..view).rev().take_while(|&(_, &is_empty)| is_empty).count();
         let wait = if empty_blocks >= IDLE_AFTER_BLOCKS { IDLE_WAIT } else { SHORT_WAIT };
         (self.block_at.unwrap_or(now) + wait).duration_since(now).unwrap_or_default()
+    }
+
+    /// How long a busy leader waits, once the last block is applied, for the entries that answer it.
+    pub fn time_for_answers(&self) -> Duration {
+        self.batching() / WAYS_A_VOTE
     }
 
     /// Whether one block with entries has followed another for a while.

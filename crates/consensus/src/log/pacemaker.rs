@@ -18,8 +18,8 @@ use super::rollback::vote_log::{Ballot, VoteLog};
 use super::timeout::Timeout;
 use super::turnout::Turnout;
 
-/// A server's turns are skipped once it has said nothing for so long, and in so many whole views.
-const SILENCE: Duration = Duration::from_secs(3);
+/// A server's turns are skipped once it has said nothing for one timeout or at most so long, and in so many whole views.
+const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 const SILENT_VIEWS: u64 = 2;
 /// A block that comes more views late than this is not timed.
 const TIMED_VIEWS: usize = 256;
@@ -209,11 +209,11 @@ impl Pacemaker {
 
     /// Whether five have been heard lately, and the leader is not one of them.
     fn is_leader_absent(&self, view: u64) -> bool {
-        let heard = *self.heard.lock();
+        let (heard, silence) = (*self.heard.lock(), self.timeout().min(LONGEST_SILENCE));
         let is_heard = |server: &ServerId| {
             let (then, in_view) = heard[server.index()];
             *server == self.env.me
-                || self.env.platform.since(then) < SILENCE
+                || self.env.platform.since(then) < silence
                 || in_view + SILENT_VIEWS >= view
         };
         !is_heard(&leader_of(view)) && ServerId::ALL.into_iter().filter(is_heard).count() >= QUORUM

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use gridlock_net::Rate;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Digest, QUORUM, SERVERS, ServerId};
@@ -17,7 +18,7 @@ use super::epoch;
 use super::finality::Finality;
 use super::mempool::{Mempool, Pending};
 use super::messages::{BlockId, Gossip};
-use super::pace::{FULL_BYTES, Pace};
+use super::pace::{FULL_BYTES, LEAST_GATHERING, Pace};
 use super::progress::Progress;
 use crate::allowance::Allowances;
 
@@ -87,7 +88,7 @@ impl Proposals {
                 room[entry.author.index()] = room[entry.author.index()].saturating_sub(entry.cost());
             }
         }
-        let has_entries = self.wait_for_entries(view, &cursors).await;
+        let has_entries = self.wait_for_entries(view, parent, &cursors).await;
         let entries = if has_entries { self.gather(cursors, room).await } else { Vec::new() };
         self.pace.lock().note_proposal(view, self.env.platform.now());
         let block = Arc::new(Block::new(view, parent, entries));
@@ -97,7 +98,7 @@ impl Proposals {
     }
 
     /// Waits for an entry that follows `cursors`, and then a moment for more. Says whether any has come in time.
-    async fn wait_for_entries(&self, view: u64, cursors: &Cursors) -> bool {
+    async fn wait_for_entries(&self, view: u64, parent: BlockId, cursors: &Cursors) -> bool {
         let waiting =
             |pending: &Pending| pending.select(*cursors, self.env.me, [usize::MAX; SERVERS], MAX_BLOCK_COST);
         let is_full = |pending: &Pending| {
@@ -105,7 +106,8 @@ impl Proposals {
         };
         // Five authors show that firms overlap. One that sends book after book is not held up.
         let authors: BTreeSet<_> = waiting(&self.mempool.pending.read()).iter().map(|it| it.author).collect();
-        let is_busy = self.pace.lock().is_busy() && authors.len() >= QUORUM;
+        let is_busy = self.pace.lock().is_busy();
+        let do_overlap = is_busy && authors.len() >= QUORUM;
         let wait = self.pace.lock().wait(view, self.env.platform.now());
         let mut has_entries = false;
         let gathering = async {
@@ -113,13 +115,25 @@ impl Proposals {
             self.mempool.pending.when(|pending| pending.has_next(cursors)).await;
             has_entries = true;
             // Entries that were here as the view began have had the last one in which to gather.
-            if is_busy || authors.is_empty() {
-                let batching = if is_busy { wait } else { self.pace.lock().batching() };
+            if do_overlap {
+                let least = self.env.platform.sleep(LEAST_GATHERING);
+                join(least, self.mempool.pending.when(is_full)).await;
+            } else if authors.is_empty() {
+                let batching = self.pace.lock().batching();
                 self.env.platform.within(batching, self.mempool.pending.when(is_full)).await;
             }
         };
-        self.env.platform.within(wait, gathering).await;
+        let answers = OptionFuture::from(is_busy.then(|| self.wait_for_answers_to(parent)));
+        self.env.platform.within(wait, join(gathering, answers)).await;
         has_entries
+    }
+
+    /// A save takes two blocks, and the entries of the second are made when the first is applied. If they miss this one,
+    /// they wait a whole view. Our vote could not leave much sooner, since it queues behind the one that makes `parent` final.
+    async fn wait_for_answers_to(&self, parent: BlockId) {
+        self.progress.position.when(|position| position.tip.view >= parent.view).await;
+        let wait = self.pace.lock().time_for_answers();
+        self.env.platform.sleep(wait).await;
     }
 
     /// The entries that follow `cursors` and that their authors can pay for, which it charges them.
