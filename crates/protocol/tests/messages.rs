@@ -123,6 +123,7 @@ fn encodings_are_pinned() {
         format!("close {}", short(encode(&Request::Close(close)))),
         format!("receipt {}", short(encode(&Response::Receipt(receipt(ServerId::ALL[0], 2).into())))),
         format!("statement {}", short(encode(&Response::Statement(result().0.into())))),
+        format!("restoration {}", short(encode(&Response::Enactments(vec![restoration(1..=5)])))),
     ];
     assert_eq!(vectors.join("\n"), include_str!("vectors.txt").trim());
 }
@@ -602,4 +603,23 @@ fn no_server_takes_a_book_with_a_seed_of_zero() {
             first.contains(server)
         );
     }
+}
+
+fn point(run: u64) -> RestorePoint {
+    RestorePoint { run: RunId(run), state: Digest([1; 32]) }
+}
+
+/// From run 4, to go on with run 100.
+fn restoration(signers: impl IntoIterator<Item = u8>) -> Endorsed<Enactment> {
+    endorsed(charter().restoration(point(4), RunId(100), 1), signers)
+}
+
+#[test]
+fn a_restoration_and_a_point_take_five_and_no_point_of_a_gap_is_taken() {
+    assert!(charter().follow(&restoration(1..=4)).is_err());
+    assert!(endorsed(point(4), 1..=4).check(&charter()).is_err());
+    let restored = charter().follow(&restoration(1..=5)).unwrap();
+    assert_eq!(Charter::from_toml(&restored.to_toml()).unwrap(), restored);
+    let is_taken = |run| endorsed(point(run), 1..=5).check(&restored).is_ok();
+    assert_eq!([4, 5, 99, 100].map(is_taken), [true, false, false, true]);
 }

@@ -6,6 +6,7 @@
 //! blobs/<hash>       the state at that point, and the files of its results and of the archive
 //! books/<hash>       the sealed contents of the books that began in one run
 //! roots/<key>/<run>  each server's roots for notices, which it checks by their codes
+//! lock               empty; locked while a backup is written
 //! ```
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub(super) const BLOBS: &str = "blobs";
 pub(super) const BOOKS: &str = "books";
 pub(super) const ROOTS: &str = "roots";
 const CHARTER: &str = "charter.toml";
+const LOCK: &str = "lock";
 const POINT: &str = "point";
 
 /// A folder with that layout, or with a part of it.
@@ -50,6 +52,16 @@ impl Pack {
 impl Folder {
     pub fn path(&self, part: &str, name: impl ToString) -> PathBuf {
         self.0.join(part).join(name.to_string())
+    }
+
+    /// Waits until no other backup is being written here, and keeps others out for as long as the file is open.
+    pub fn lock(&self) -> io::Result<File> {
+        let lock = || {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+            let file = File::create(self.0.join(LOCK))?;
+            file.lock().map(|()| file)
+        };
+        named(&self.0, lock())
     }
 
     pub fn charter(&self) -> io::Result<Charter> {

@@ -52,7 +52,7 @@ impl ServerDir {
             (Folder(self.data(Data::Point)), Folder(self.data(Data::Runs)), self.charter()?);
         let point =
             own.point().ok().filter(|point| point.check(&charter).is_ok()).ok_or(BackupError::NoPoint)?;
-        let run = point.message.run;
+        let (run, _lock) = (point.message.run, backup.lock()?);
         if backup
             .charter()
             .is_ok_and(|old| old.id() != charter.id() || old.amendments() > charter.amendments())
