@@ -27,3 +27,8 @@ On seven real servers, 1.5 million invoices were forecast at 4,256 MiB. Without 
 Between the limit and twice the limit, a run still costs each member two deaths before its pause. Nothing spreads a run over several nights. A limit that the server cannot see, such as that of a control group of version 1, is not covered.
 
 **Test.** `a_run_that_cannot_fit_is_refused_before_a_book_is_read_and_counts_as_no_death`.
+
+## A guard that we did not build
+
+A member could watch its resident memory, and give up just below its limit. It would have to act between two allocations of hundreds of megabytes, so it needs a wide margin, within which it would refuse for good a run that fits today.
+We had no way to try it under a real limit of a control group, and left it.
