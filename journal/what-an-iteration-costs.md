@@ -58,12 +58,12 @@ Ordinary economies had no miss. The two that differed by more than a millionth g
 | | Runs | Inexact with the check | With the OR |
 |---|--:|--:|--:|
 | `supplied`, 40,000 firms | 20 | 9 | 10 |
-| `ring-in-bands`, 40,000 firms | 237 | 13 | 12 |
+| `ring-in-bands`, 40,000 firms | 245 | 14 | 13 |
 
 The worst pair lost 62% with the check, and was 200 cents out of balance without. Its ring had collapsed to a twentieth before the first miss that changed a trial, and 17 trials of 74 million then decided whether it grew back in time.
 
-We first took that for noise, and merged 7 bits. But of the 15 pairs on that economy that we found to differ, 11 ended worse with the check. That proves little, and still we would not pay for gates with it.
-**So the check has 11 bits.** None of those 15 runs then had a miss, nor did 122 more on the 61 economies that had shown a long overflow.
+We first took that for noise, and merged 7 bits. But of the 16 pairs on that economy that we found to differ, 12 ended worse with the check. That proves little, and still we would not pay for gates with it.
+**So the check has 11 bits.** We ran 15 of those again, and none had a miss, nor did 122 more on the 61 economies that had shown a long overflow.
 
 ## What failed, or was not built
 
