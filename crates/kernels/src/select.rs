@@ -90,8 +90,8 @@ impl Kernel for Parities<'_> {
                         let ones = running.xor(bits).and(starts);
                         let zeros = ones.xor(starts);
                         // Subtracting a run's first bit borrows, and so leaves ones, up to the next run of zeros.
-                        let running = running.xor(starts.select(ones, minus(zeros, ones)));
-                        let before_any = starts.select(V::splat(0), minus(starts, V::splat(1)));
+                        let running = running.xor(starts.select(ones, zeros.minus(ones)));
+                        let before_any = starts.select(V::splat(0), starts.minus(V::splat(1)));
                         running.add_and(before_any, carries(running, before_any, &mut carry))
                     }
                 };
@@ -113,19 +113,13 @@ fn carries<V: Vector>(mut sums: V, mut goes_on: V, carry: &mut V) -> V {
     }
     let sums = sums.add_and(goes_on, *carry);
     let coming = moved_up(sums, 1, std::mem::replace(carry, sums.permuted(|_| LANES - 1)));
-    minus(V::splat(0), coming.shr(63))
+    V::splat(0).minus(coming.shr(63))
 }
 
 #[inline(always)]
 fn moved_up<V: Vector>(vector: V, lanes: usize, filler: V) -> V {
     let is_filled = V::load(&from_fn(|lane| u64::from(lane < lanes).wrapping_neg()));
     is_filled.select(filler, vector.permuted(|lane| lane.saturating_sub(lanes)))
-}
-
-#[inline(always)]
-fn minus<V: Vector>(left: V, right: V) -> V {
-    let [left, right] = [left.store(), right.store()];
-    V::load(&from_fn(|lane| left[lane].wrapping_sub(right[lane])))
 }
 
 #[inline(always)]

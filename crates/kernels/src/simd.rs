@@ -144,13 +144,20 @@ pub(crate) trait Vector: Copy {
     /// Bit `i` of the result is bit `i ^ by`. It is only quick if that is a constant.
     #[inline(always)]
     fn turned(self, by: usize) -> Self {
-        let mut turned = self.permuted(|lane| lane ^ (by / 64));
-        for gap in [1, 2, 4, 8, 16, 32] {
-            if by & gap as usize != 0 {
-                turned = Self::splat(u64::MAX / ((1 << gap) + 1)).select(turned.shr(gap), turned.shl(gap));
-            }
-        }
-        turned
+        turned_within_words(self.turned_by_bytes(by / 8), by % 8)
+    }
+
+    /// The same for bytes.
+    #[inline(always)]
+    fn turned_by_bytes(self, by: usize) -> Self {
+        turned_within_words(self.permuted(|lane| lane ^ (by / 8)), by % 8 * 8)
+    }
+
+    /// In each lane, wrapping around.
+    #[inline(always)]
+    fn minus(self, other: Self) -> Self {
+        let [left, right] = [self.store(), other.store()];
+        Self::load(&std::array::from_fn(|lane| left[lane].wrapping_sub(right[lane])))
     }
 
     /// `self ^ a & b`.
@@ -182,6 +189,16 @@ pub(crate) trait Vector: Copy {
     fn prefetch_after(block: *const Block) {
         Self::prefetch(block.wrapping_add(64));
     }
+}
+
+#[inline(always)]
+fn turned_within_words<V: Vector>(mut vector: V, by: usize) -> V {
+    for gap in [1, 2, 4, 8, 16, 32] {
+        if by & gap as usize != 0 {
+            vector = V::splat(u64::MAX / ((1 << gap) + 1)).select(vector.shr(gap), vector.shl(gap));
+        }
+    }
+    vector
 }
 
 /// Fewer than [`LANES`] words, followed by zeros.

@@ -5,6 +5,7 @@
 #![expect(clippy::undocumented_unsafe_blocks, reason = "the argument above covers them all")]
 
 use std::arch::x86_64::*;
+use std::array::from_fn;
 use std::mem::transmute;
 
 use super::{Block, Kernel, Vector};
@@ -98,7 +99,7 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn permuted(self, source: impl Fn(usize) -> usize) -> Self {
-        let sources = Self::load(&std::array::from_fn(|lane| source(lane) as u64));
+        let sources = Self::load(&from_fn(|lane| source(lane) as u64));
         Self(unsafe { _mm512_permutexvar_epi64(sources.0, self.0) })
     }
 
@@ -192,6 +193,12 @@ impl<const WIDE: bool> Avx2<WIDE> {
         }
     }
 
+    /// The pieces of 32 bits that lie at these places in `half`.
+    #[inline(always)]
+    fn picked_from(self, half: __m256i) -> Self {
+        unsafe { Self(_mm256_permutevar8x32_epi32(half, self.0), _mm256_permutevar8x32_epi32(half, self.1)) }
+    }
+
     /// Two halves whose XOR is that of the four products.
     #[inline(always)]
     fn sum_of_products(a: __m256i, b: __m256i) -> __m256i {
@@ -261,6 +268,33 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     #[inline(always)]
     fn and(self, other: Self) -> Self {
         unsafe { Self(_mm256_and_si256(self.0, other.0), _mm256_and_si256(self.1, other.1)) }
+    }
+
+    #[inline(always)]
+    fn permuted(self, source: impl Fn(usize) -> usize) -> Self {
+        let places = Self::load(&from_fn(|lane| 0x1_0000_0000 + 0x2_0000_0002 * source(lane) as u64));
+        let is_upper = Self::load(&from_fn(|lane| (source(lane) as u64 / 4).wrapping_neg()));
+        let (lower, upper) = (places.picked_from(self.0), places.picked_from(self.1));
+        unsafe {
+            Self(
+                _mm256_blendv_epi8(lower.0, upper.0, is_upper.0),
+                _mm256_blendv_epi8(lower.1, upper.1, is_upper.1),
+            )
+        }
+    }
+
+    #[inline(always)]
+    fn turned_by_bytes(self, by: usize) -> Self {
+        let turned = self.permuted(|lane| lane ^ (by / 16 * 2));
+        let places = Self::load(&from_fn(|lane| {
+            (PLACES[lane] ^ (by as u64 * 0x0101_0101_0101_0101)) & 0x0f0f_0f0f_0f0f_0f0f
+        }));
+        unsafe { Self(_mm256_shuffle_epi8(turned.0, places.0), _mm256_shuffle_epi8(turned.1, places.1)) }
+    }
+
+    #[inline(always)]
+    fn minus(self, other: Self) -> Self {
+        unsafe { Self(_mm256_sub_epi64(self.0, other.0), _mm256_sub_epi64(self.1, other.1)) }
     }
 
     #[inline(always)]
