@@ -33,15 +33,21 @@ Dropping finished segments would save words but add operations, so by count we d
 | 7 steps of 15,000 firms | 39.0 | 33.2 |
 | 3 steps of 40,000 firms in 5 lanes, none of which routes a tour | 33.1 | 32.1 |
 
+**Without AVX-512 these gained little.** Capped at `avx2-wide`, 5 steps of 15,000 firms took 31.9 s for 32.3, and the smaller check 38.4 for 39.0. The parities were then still built word by word, at 4.9 ns, and now take 1.2. We did not time the steps again.
+
 ## What failed
 
 | Idea | Result |
 |---|---|
 | [Compressing by unaligned words](compressing-by-bytes.patch), as we now expand. The patch is for 34ac0b34, and also has the first parities | 0.93 ns a word for 0.87. Three planes need more registers than there are |
 | Moving lanes by plain array code in the parities | 2.7 ns a word: the compiler built each vector word by word |
+| [A thread for each busy shuffle worker](a-thread-for-each-busy-worker.patch), from a pool that hands out the last to have worked. The patch is for this page's commit | 18 MiB less at 2,000 firms and 31 at 15,000. With room for gates taken at once, which we kept, 24.4 s became 23.6, and 33.7 became 34.2. Too little for the added locking |
 | No huge pages for small nights | A pilot's demo peaked at 673 MB for 768, but took 5% more processor time |
 
 ## What stands in the way
+
+**A pilot's memory is not back to the first release's.** On four cores its demo peaked at 809 MB after these changes, and at 743 and 768 before those of this page. A member holds about 635 MiB through the descent, of which a stand-by has 140, and the peak comes after it.
+By page faults the logs of the check are the largest part, then the passes' tables and the rows that a sort picks. Sixteen steps of the descent alone fell from 455 MiB to 418.
 
 - **A long pass moves one column at a time,** so each network's 124 KB of settings come from memory for 8 KB of data. That is 7% of a wide member. Batches of two would halve it, but adders would wait for them.
 - **Copying and zeroing** are 13% of a wide member, in twenty places, of which the largest is 2%: writing a gate's result to fresh memory. TLS and the links copy each byte five times on its way in, for 3%.
