@@ -4,7 +4,7 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
-use super::schedule::{DIGIT_BITS, FLOW_FRACTION, Snap, Start};
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, Hold, Snap, Start};
 use crate::numbers::{at_least, at_most, largest, log, log_by, low, one_hot, plus};
 
 /// For each payable, where its flow is. Logarithms are in quarters of a bit.
@@ -73,7 +73,8 @@ impl Point {
     /// Every flow starts at a power of two, well below a bound on what circles can pass through its account.
     pub fn start(start: &Start, bound: &Int, exists: &Bits) -> Self {
         let beyond_knee = plus(bound, -start.knee).positive_part();
-        let scale = at_most(bound, start.knee) + (&beyond_knee >> start.squeeze);
+        let scale = at_most(bound, start.knee)
+            + (&beyond_knee.times(&Int::constant(bound.span(), start.eighths.into())) >> 3);
         let bits = at_least(&(&plus(&scale, 2 - start.below_bound) >> 2), 0);
         let room = low(&bits, DIGIT_BITS.ilog2() as usize).one_hot(exists);
         let span = bound.span();
@@ -100,6 +101,21 @@ impl Point {
         let is_pressed = leads_outward & !log_of_gain.is_below(&least_gain);
         let is_near = !plus(&self.scale, -snap.room).is_below(&self.log_of_room());
         Self { room: self.room.when(&!(is_pressed & is_near)), ..self }
+    }
+
+    /// The same, with each large flow halved if its debtor's price `races`.
+    ///
+    /// Along a one-way net every account gains until the prices slope from end to end, which can take ten steps. Flows that
+    /// grow meanwhile fill the net, and never drain. Halving all of them keeps both their balance and their proportions, so
+    /// the slope forms as fast. See `journal/flows-that-wait-for-their-prices.md`.
+    pub fn held(self, hold: Hold, races: &Bits) -> Self {
+        let is_large = !self.unit.is_below(&Int::constant(races.span(), hold.unit.into()));
+        let is_held = races & is_large & !&self.is_full;
+        Self {
+            room: Int::choose(&is_held, &(&self.room << (DIGIT_BITS - 1)), &self.room),
+            unit: (&self.unit - &Int::from(&is_held)).assume_range(self.unit.range()),
+            ..self
+        }
     }
 
     /// Each flow, rounded to the nearest cent.

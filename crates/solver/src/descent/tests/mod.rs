@@ -175,6 +175,19 @@ fn debts_from_a_cent_to_60_bits_descend_as_in_the_model() {
     assert_as_modelled(200, &debts, &schedule(200, &debts), 3);
 }
 
+/// Its prices race, so that its flows are held.
+#[test]
+fn a_one_way_band_descends_as_in_the_model_on_the_schedule_of_a_large_night() {
+    let mut random = fastrand::Rng::with_seed(5);
+    let links = (0..400).flat_map(|firm| [1, 2].map(|ahead| (firm, firm + ahead)));
+    let debts = Vec::from_iter(links.map(|(from, to)| (from, to, 1 << random.u32(25..40))));
+    let held = schedule(100_000, &debts);
+    assert_as_modelled(402, &debts, &held, 2);
+    let mut free = held.clone();
+    free.tuning.held_steps = 0;
+    assert_ne!(modelled(402, &debts, &held).prices, modelled(402, &debts, &free).prices);
+}
+
 #[test]
 fn debts_of_a_few_cents_and_none_at_all_descend_as_in_the_model() {
     for (firms, debts) in [(30, random_debts(30, 70, 0..2, 3)), (1, Vec::new())] {

@@ -35,7 +35,7 @@ pub struct Tuning {
     /// The share of the steps that have a pull.
     pub pulled_steps: usize,
     pub knee: i32,
-    pub squeeze: usize,
+    pub beyond_knee: i32,
     pub below_bound: i32,
     pub first_slack: i32,
     /// How much higher the barrier and the greatest pull are in the first steps. Prices need those steps to find their
@@ -44,6 +44,12 @@ pub struct Tuning {
     pub opening_pull: [i32; OPENING_STEPS],
     /// The same for the limit of a subtree's step.
     pub opening_limit: [i32; OPENING_STEPS],
+    /// The same for the momentum, for twice as many steps. The slope along a net with many long debts is the slowest to form.
+    pub opening_momentum: [i32; 2 * OPENING_STEPS],
+    /// So many first steps have a [`Hold`](super::schedule::Hold), for moves and units from these sizes on.
+    pub held_steps: usize,
+    pub racing: Curve,
+    pub held_from: i32,
     pub snap_gain: i32,
     pub snap_room: [i32; SNAPPING_STEPS],
     /// The first tree serves so many steps, in which the flows grow.
@@ -69,6 +75,10 @@ pub struct Tuning {
     pub rounding: FineCurve,
     pub scale_over: Curve,
     pub slack_fall: FineCurve,
+    /// Whether there is a `doubt`. It costs about 1% of the gates, and gains nothing where every step is solved well.
+    /// See `journal/a-calmer-descent.md`.
+    pub doubts: bool,
+    pub doubt: Curve,
     pub inward: Curve,
     pub boost: FinestCurve,
     pub most_pull: Curve,
