@@ -13,8 +13,8 @@ Kernels were timed alone, as the best of many runs. Build with `-C symbol-mangli
 A share is an element of GF(8), in three planes. The check worked in GF(2⁶⁴), which does not contain GF(8). So it treated an element as 64 shared bits, and did everything three times.
 GF(2⁶³) does contain it. There a blend of shares is itself one Shamir share, of one word. Claims, cross terms, merges and shrinks are a third as large, and no message changes its length.
 
-**The price is one bit of soundness,** 2⁻⁵³ for 2⁻⁵⁴, and one trap. The 64 gates of a word had the weights γ·Xʲ, and in a field of 63 bits the error X⁶³ + X + 1 would then vanish. A test already tells that lie.
-So the Gram matrix stays unreduced, and is evaluated at a tossed point β. [The protocol](../docs/protocol.md#5-the-check-of-the-gates) has the argument, which a second model re-derived before it was merged.
+**The price is one bit of soundness,** 2⁻⁵³ for 2⁻⁵⁴, and one trap. The 64 gates of a word had the weights γ·Xʲ, and in a field of 63 bits the error X⁶³ + X + 1 would then vanish. So the Gram matrix stays unreduced, and is evaluated at a tossed point β.
+A test already told that lie, and with β fixed to X it fails, on a wrong seal. [The protocol](../docs/protocol.md#5-the-check-of-the-gates) has the argument, which a second model re-derived before it was merged.
 
 | Other ways | Why not |
 |---|---|

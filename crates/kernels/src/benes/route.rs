@@ -10,6 +10,7 @@ use super::{INNER_STAGES, Line, Network, VECTOR_BITS};
 use crate::simd::{Block, Kernel, LANES, Level, Vector};
 
 /// The destination of each bit, whose number is a power of two, and the level that this runs at.
+#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "only AVX-512 has a way of its own"))]
 pub(super) struct Route(pub Vec<u16>, pub Level);
 
 const LOWER: u8 = 0;
