@@ -43,14 +43,15 @@ Each flight is cut into fifths with their own kings and trios, which evens out t
 | The same in the splitting | 23.8 | 21.4 |
 | Flights of a twelfth of a trip, for a sixth | 33.7 | 32.7, and 1% in the model |
 
-**All together,** the first 30 steps of `tools/far/night 2000 100 30` took **84.3 s for 100.3**, with one circuit and one market.
+**All together,** the first 30 steps of `tools/far/night 2000 100 30` took **84.3, 85.7 and 87.8 s for 100.3, 100.8 and 102.4**, in turns, on one circuit and three markets. That is 15% less, and would make the pilot about 655 s.
 
 **The whole pilot,** with flights alone and the machine at a load of 100 to 230, took **712 s** and equalled its rehearsal. Its circuit was 1% smaller than that of the 771 s. The engine alone misses the 600 s.
+A night of 200 firms at 10 to 14 ms, with all the changes and two members killed, also equalled its rehearsal.
 
 **The pacer** finds a link's rate from bursts, and flights have few. So it stayed near its start.
 
 **BBR** paces each of a member's four connections at what that has carried, a quarter of the link. We take that to be why a pass's hand-over, which uses one connection, crawls. CUBIC does not, but suffers from lost packets.
-So a connection has CUBIC until it retransmits more than once in ten seconds, with eight to spare. At first it then kept BBR, but a few changed early in nights without random losses.
+So a connection has CUBIC until it retransmits more than once in ten seconds, with eight to spare. At first it then kept BBR, but in one of three nights without random losses, three of twenty changed within 85 s.
 Now it returns after 40 quiet seconds, which we did not time. With packets of 1,500 bytes, four steps took:
 
 | Lost | Layers, pacer and BBR | Flights and BBR | Flights, and CUBIC until it loses |
