@@ -43,10 +43,18 @@ It returns when the list stands at just that rest. We first asked no more, which
 |---|---|--:|--:|--:|
 | Mostly 30 days, paid up to 6 days early (seed 1) | 7 days before | 92.3% | 97.3% | 0 |
 | | When paid | **96.9%** | 97.5% | 0 |
+| Mostly 14 days, paid once overdue (`--short-terms`, seed 2) | 7 days before | 66.1% | 76.4% | 0 |
+| | When paid | **100.6%** | 100.9% | 0 |
 
-**This month is kinder than the first,** whose script we no longer have. So its 92.3% is what the choice should be compared with, and not the 69%. Nearly all of that gain is in the opening backlog.
+**Neither is the month that gave 69%,** whose script we no longer have, so compare only within a pair. The first pair is kinder, and nearly all of its gain is in the opening backlog. We made the second to be as hard as the original. Each row is one run. A row can pass 100%, since the ideal is the best for each night and not for the month.
 
-All 36 files in pain.001 from the first two rows are valid by ISO's schemas, as the Python package `sepaxml` has them: 20 of our own, and 16 edited proposals. So are two of that package's proposals after editing. No bank has seen one.
+In both rows of the second pair, one bill of 870.22 was due and never paid. We have not found out why.
+
+All 87 files in pain.001 from these months, our own and edited proposals, are valid by ISO's schemas, as the Python package `sepaxml` has them. So are two of that package's proposals after editing. No bank has seen one.
+
+## Time
+
+For a firm with 100,000 bills, a proposal of 10,000 transfers took 7.5 s, and `--due-by` for 90,000 bills took 6.6 s. That is a release build without LTO, with the servers in the same process, on a machine with a load of about 130 (the ignored test `payment_runs_of_a_firm_with_100_000_bills`). The page was not timed.
 
 ## Not done
 

@@ -24,7 +24,7 @@ An `--office` on each of `columns`, `contact` and `meaning` would have been thre
 
 ## A month
 
-Our first version read each statement. For 100,000 invoices and 20 runs that took 68 s, in the development profile on a crowded machine, since each opens a book. The folder already kept each run's setoffs by their tags, so the invoices of those are now kept beside them. They have a file of their own, since every sending reads the setoffs.
+Our first version read each statement. For 100,000 invoices and 20 runs that took 68 s, in the development profile on a crowded machine, since each opens a book. The folder already kept each run's setoffs by their tags, so the invoices of those are now kept beside them. They have a file of their own, since every sending reads the setoffs. The month now takes 0.7 s in a release build, in which `clients --send --booked-through` takes 3.7 to 7.2 s for that firm.
 
 ## Bills that are not due
 
@@ -34,4 +34,4 @@ A slot has a last day and no first one, and adding one would change the circuit.
 
 ## Commands
 
-[The month of payment runs](a-payment-run.md#a-month) took two commands on an ordinary day, and 2.4 on average. **It misses three a day once a week,** with up to 6: each client with e-invoices needs its own `confirm --all`. We added no `confirm` for all clients, since nobody would have looked.
+[The month of payment runs](a-payment-run.md#a-month) took two commands on an ordinary day, and 2.4 on average. **It misses three a day once a week,** with up to 6 (9 with short terms, while bills drop out a week early): each client with e-invoices needs its own `confirm --all`. We added no `confirm` for all clients, since nobody would have looked.
