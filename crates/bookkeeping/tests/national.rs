@@ -82,6 +82,23 @@ fn fatturapa_has_the_least_that_its_total_and_its_payments_leave() {
 }
 
 #[test]
+fn fatturapa_takes_no_tax_off_a_total_that_is_net_but_for_a_stamp() {
+    let net = "</Numero><DatiRitenuta><ImportoRitenuta>200.00</ImportoRitenuta></DatiRitenuta>\
+               <ImportoTotaleDocumento>1022.00</ImportoTotaleDocumento>";
+    assert_eq!(FATTURAPA.with(&[("</Numero>", net), (">1220.00<", ">1022.00<")]), "1022 due 2027-02-03");
+}
+
+#[test]
+fn an_instalment_by_card_beside_a_transfer_may_be_paid_already() {
+    let deposit = "<DettaglioPagamento><ModalitaPagamento>MP08</ModalitaPagamento>\
+                   <ImportoPagamento>220.00</ImportoPagamento></DettaglioPagamento></DatiPagamento>";
+    assert_eq!(FATTURAPA.with(&[(">1220.00<", ">1000.00<"), ("</DatiPagamento>", deposit)]), "unclear_text");
+    let deposit = "<Installment><InstallmentDueDate>2027-01-04</InstallmentDueDate>\
+                   <PaymentMeans>19</PaymentMeans></Installment></PaymentDetails>";
+    assert_eq!(FACTURAE.with(&[("</PaymentDetails>", deposit)]), "unclear_text");
+}
+
+#[test]
 fn fatturapa_has_lots_credit_notes_terms_and_documents_for_the_tax_office() {
     let body = &FATTURAPA.0[FATTURAPA.0.find("<FatturaElettronicaBody>").unwrap()..].replace("41/A", "42/A");
     let second = body.replace("2027-02-03", "2027-03-03");

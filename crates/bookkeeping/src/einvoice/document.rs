@@ -167,6 +167,12 @@ impl Document {
     }
 }
 
+/// For the means of an invoice's instalments. One in cash or by card, beside others, may be a deposit.
+pub(super) fn may_be_paid_in_part(means: &[String]) -> Option<&'static str> {
+    let on_buying = means.iter().filter(|it| PAID_ON_BUYING.contains(&it.as_str())).count();
+    (1..means.len()).contains(&on_buying).then_some("part payment by cash or card")
+}
+
 /// Some programs fill in the earlier invoice whether or not there is one: with words, with zeros, or with this one.
 fn is_placeholder(earlier: &str, own: &str) -> bool {
     let has_digits = |number: &str| number.contains(|c: char| c.is_numeric() && c != '0');

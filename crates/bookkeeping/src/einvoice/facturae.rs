@@ -4,7 +4,7 @@ use roxmltree::Node;
 
 use super::document::{
     CARD, CASH, CORRECTION, DIRECT_DEBIT, Document, Fault, INVOICE, OTHER_MEANS, Trader, cents, currency,
-    earliest, lot, one, sum, texts, whole_texts,
+    earliest, lot, may_be_paid_in_part, one, sum, texts, whole_texts,
 };
 use crate::xml::{line_of, select, text, text_at};
 
@@ -56,6 +56,7 @@ fn invoice(invoice: Node, seller: Trader, buyer: Trader) -> Result<Document, Fau
         "19" => CARD,
         _ => OTHER_MEANS,
     };
+    let means = Vec::from_iter(of_instalments("PaymentMeans").into_iter().map(|it| means(it).to_owned()));
     Ok(Document {
         line: line_of(one(header, "InvoiceNumber", "invoice number")?),
         number: number_in(header),
@@ -66,7 +67,8 @@ fn invoice(invoice: Node, seller: Trader, buyer: Trader) -> Result<Document, Fau
         issued: earliest([one(invoice, "InvoiceIssueData/IssueDate", "date of issue")?])?,
         due: earliest(select(invoice, "PaymentDetails/Installment/InstallmentDueDate"))?,
         notes: whole_texts(invoice, "AdditionalData/InvoiceAdditionalInformation"),
-        means: of_instalments("PaymentMeans").into_iter().map(|it| means(it).to_owned()).collect(),
+        may_be_paid: may_be_paid_in_part(&means),
+        means,
         preceding: select(header, "Corrective").into_iter().map(number_in).collect(),
         references: of_instalments("PaymentReconciliationReference"),
         seller: Trader { accounts: of_instalments("AccountToBeCredited/IBAN"), ..seller },

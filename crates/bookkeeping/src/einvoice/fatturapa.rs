@@ -5,7 +5,7 @@ use roxmltree::Node;
 
 use super::document::{
     CARD, CASH, CREDIT_NOTE, DIRECT_DEBIT, Document, Fault, INVOICE, OTHER_MEANS, Trader, at_most_one,
-    currency, earliest, lot, one, sum, texts, whole_texts,
+    currency, earliest, lot, may_be_paid_in_part, one, sum, texts, whole_texts,
 };
 use crate::Problem;
 use crate::words::{is_filler, is_same_name};
@@ -57,6 +57,7 @@ fn invoice(body: Node, seller: Trader, buyer: Trader) -> Result<Document, Fault>
         "MP09" | "MP10" | "MP11" | "MP12" | "MP16" | "MP17" | "MP19" | "MP20" | "MP21" => DIRECT_DEBIT,
         _ => OTHER_MEANS,
     };
+    let means = Vec::from_iter(of_payments("ModalitaPagamento").into_iter().map(|it| means(it).to_owned()));
     let mut due = earliest(select(body, &format!("{PAYMENTS}/DataScadenzaPagamento")))?;
     for payment in
         select(body, PAYMENTS).into_iter().filter(|it| select(*it, "DataScadenzaPagamento").is_empty())
@@ -82,7 +83,8 @@ fn invoice(body: Node, seller: Trader, buyer: Trader) -> Result<Document, Fault>
         issued,
         due,
         notes: whole_texts(head, "Causale"),
-        means: of_payments("ModalitaPagamento").into_iter().map(|it| means(it).to_owned()).collect(),
+        may_be_paid: may_be_paid_in_part(&means),
+        means,
         preceding: select(body, "DatiGenerali/DatiFattureCollegate/IdDocumento")
             .into_iter()
             .map(text)
@@ -112,8 +114,10 @@ fn amount(body: Node, head: Node) -> Result<(i64, i64), Fault> {
     let withholding = sum(select(head, "DatiRitenuta/ImportoRitenuta"))?.unwrap_or(0);
     let taxes = split_vat.saturating_add(withholding);
     let stated = sum(at_most_one(select(head, "ImportoTotaleDocumento"), "amount due")?)?;
-    // Some programs have taken those off the total already.
-    let is_net = stated.is_some() && stated == of_rates.map(|it| it.saturating_sub(taxes));
+    // Some programs have taken those off the total already. With a stamp or a fee on top, only the payments bear that out.
+    let is_net = stated.zip(of_rates).is_some_and(|(stated, gross)| {
+        stated == gross.saturating_sub(taxes) || (stated < gross && payments.is_some())
+    });
     let total = stated
         .or(of_rates)
         .map(|it| it.saturating_sub(if is_net { 0 } else { taxes }).saturating_sub(withheld));
