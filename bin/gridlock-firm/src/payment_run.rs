@@ -9,7 +9,7 @@ use gridlock_bookkeeping::{
     Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Severity, Source, one_line,
 };
 use gridlock_client::BillToPay;
-use gridlock_client::rules::{Key, NoFigure, NoTransfers, Paying, PaymentRun, Transfer, Transfers};
+use gridlock_client::rules::{Key, NoFigure, NoTransfers, Paying, PaymentRun, Row, Transfer, Transfers};
 use gridlock_protocol::{Account, Digest, RunId, date_of, day_of};
 use jiff::civil::Date;
 use serde::Deserialize;
@@ -41,7 +41,8 @@ pub struct Plan {
     bills: Vec<BillToPay>,
     form: Form,
     left_out: Vec<Value>,
-    was_made_before: bool,
+    /// Its run, which this then only repeats.
+    pub was_made_before: bool,
 }
 
 enum Form {
@@ -77,6 +78,20 @@ impl Plan {
         );
         ensure!(proposals.is_empty() || !request.is_csv, usage("a proposal is written as .xml"));
         let import = session.import_to_pay(&given)?;
+        if request.due_by.is_some() {
+            // The amounts are the book's, so it must have all that the firm knows.
+            ensure!(
+                import.items.iter().all(|it| it.is_as_issued),
+                usage("nothing was taken out: with a day give no table. Send it first, or pay by it alone")
+            );
+            ensure!(
+                !session.has_unsent_files(),
+                Failure::new(
+                    "old_files",
+                    "nothing was taken out: your newest files are not sent. Send them first"
+                )
+            );
+        }
         let mut payees = payees::stored(&session.firm);
         payees.extend(import.payees.clone());
         let asked = if proposals.is_empty() { &given.sources } else { &proposals };
@@ -87,9 +102,15 @@ impl Plan {
         let hash = short(Digest::of("gridlock v4 payment run", &(request.due_by.map(day_of), files)));
         let sheet = session.firm.sheet()?;
 
+        let made = sheet.payment_run(hash);
+        let is_in_another_run = |key| {
+            let transfer = sheet.rows.get(&key).and_then(Row::transfer);
+            transfer.is_some_and(|it| Some(it.run) != made.map(|it| it.number))
+        };
+
         let mut left_out = Vec::new();
         let (bills, form) = if let Some(source) = proposals.first() {
-            read_proposal(session, source, &payees, &mut left_out)?
+            read_proposal(session, source, &payees, is_in_another_run, &mut left_out)?
         } else if let Some(day) = request.due_by {
             let due = sheet
                 .due_by(day_of(day), hash)
@@ -111,48 +132,21 @@ impl Plan {
         };
         let booked_through = session.take_in_to_pay(&given, &import, request.booked_through)?;
         let paying = Paying { request: Some(hash), ..BillToPay::paying(&bills, booked_through.map(RunId)) };
-        Ok(Self { paying, bills, form, left_out, was_made_before: sheet.payment_run(hash).is_some() })
+        Ok(Self { paying, bills, form, left_out, was_made_before: made.is_some() })
     }
 
     /// Call it once its change is saved, and all runs that had closed by then are over.
     pub fn finish(self, session: &Session, account: &Account) -> Result<Written> {
         let Self { paying, bills, form, mut left_out, was_made_before } = self;
-        let Transfers { run, bills: transfers } =
+        let Transfers { run, bills: mut transfers } =
             session.firm.transfers(&paying, account)?.map_err(refusal)?;
-        let mut paid = Vec::new();
-        for (bill, &transfer) in bills.iter().zip(&transfers) {
-            match transfer {
-                Ok(Transfer { cents: 0, credit_cents: 0, .. }) => left_out.push(omission(bill, "set_off", "it is wholly set off")),
-                Ok(Transfer { cents: 0, .. }) => left_out.push(omission(bill, "credited", "credits cover it")),
-                Ok(Transfer { cents, credit_cents, .. }) => paid.push(
-                    json!({"counterparty": bill.counterparty, "number": bill.number, "pay_cents": cents, "credit_cents": credit_cents}),
-                ),
-                Err(why @ (NoFigure::NeedsAmount | NoFigure::NotListed)) => left_out.push(omission(
-                    bill,
-                    why.code(),
-                    &format!("{why}. Send newer files or `confirm` it, for the next payment run"),
-                )),
-                Err(why) => left_out.push(omission(bill, why.code(), &format!("{why}. {}", remedy(why)))),
-            }
-        }
         let amounts = transfers.iter().map(|it| it.map_or(0, |it| it.cents));
         let (file, amounts) = match form {
             Form::Proposal(proposal) => {
                 let by_key =
                     HashMap::<Key, u64>::from_iter(paying.bills.iter().map(|it| it.key).zip(amounts));
                 let (file, amounts) = proposal.rewrite(|it| by_key[&as_bill(it).key()]);
-                for (transfer, _) in proposal
-                    .transfers
-                    .iter()
-                    .zip(&amounts)
-                    .filter(|(it, cents)| **cents == 0 && it.lists_credits())
-                {
-                    left_out.push(omission_of(
-                        transfer,
-                        "credited",
-                        "its credits cover what is left of its bills",
-                    ));
-                }
+                take_off_its_credits(&proposal, &amounts, &mut transfers);
                 (file, amounts)
             }
             Form::Own { orders, accounts, payer, is_csv } => {
@@ -171,6 +165,22 @@ impl Plan {
                 (orders.map(|it| if is_csv { it.to_csv() } else { it.to_pain(&payer, &own) }), amounts)
             }
         };
+        let mut paid = Vec::new();
+        for (bill, &transfer) in bills.iter().zip(&transfers) {
+            match transfer {
+                Ok(Transfer { cents: 0, credit_cents: 0, .. }) => left_out.push(omission(bill, "set_off", "it is wholly set off")),
+                Ok(Transfer { cents: 0, .. }) => left_out.push(omission(bill, "credited", "credits cover it")),
+                Ok(Transfer { cents, credit_cents, .. }) => paid.push(
+                    json!({"counterparty": bill.counterparty, "number": bill.number, "pay_cents": cents, "credit_cents": credit_cents}),
+                ),
+                Err(why @ (NoFigure::NeedsAmount | NoFigure::NotListed)) => left_out.push(omission(
+                    bill,
+                    why.code(),
+                    &format!("{why}. Send newer files or `confirm` it, for the next payment run"),
+                )),
+                Err(why) => left_out.push(omission(bill, why.code(), &format!("{why}. {}", remedy(why)))),
+            }
+        }
         let total: u128 = transfers.iter().flatten().map(|it| u128::from(it.cents)).sum();
         let in_file = amounts.iter().filter(|&&it| it > 0).count();
         let mut sentences =
@@ -204,6 +214,18 @@ impl Plan {
     }
 }
 
+/// Lowers the figures of a proposal's bills to what its transfers, with these new amounts, pay on them.
+fn take_off_its_credits(proposal: &Proposal, amounts: &[u64], figures: &mut [Result<Transfer, NoFigure>]) {
+    let mut figures = figures.iter_mut();
+    for (transfer, mut left) in proposal.transfers.iter().zip(amounts.iter().copied()) {
+        for figure in figures.by_ref().take(transfer.bills().len()).flatten() {
+            figure.credit_cents = figure.cents.saturating_sub(left);
+            figure.cents -= figure.credit_cents;
+            left -= figure.cents;
+        }
+    }
+}
+
 fn as_bill(it: &ProposedBill) -> BillToPay {
     BillToPay {
         counterparty: it.counterparty.clone(),
@@ -216,27 +238,28 @@ fn read_proposal(
     session: &Session,
     source: &Source,
     payees: &Payees,
+    is_in_another_run: impl Fn(Key) -> bool,
     left_out: &mut Vec<Value>,
 ) -> Result<(Vec<BillToPay>, Form)> {
     let view = session.firm.view(None)?;
     let listed = Vec::from_iter(view.lines.iter().map(|it| (&it.invoice, it.left_cents)));
-    let proposal = Proposal::read(source, session.currency(), &listed, payees, &session.settings()?)
+    let mut proposal = Proposal::read(source, session.currency(), &listed, payees, &session.settings()?)
         .map_err(|finding| {
             Failure::new("findings", format!("nothing was taken out, so pay nothing. {finding}"))
         })?;
     let mut bills = Vec::new();
     let mut unknown = Vec::new();
-    for transfer in &proposal.transfers {
+    for transfer in &mut proposal.transfers {
+        // That run may have taken its credits off too.
+        if transfer.lists_credits() && transfer.bills().iter().any(|it| is_in_another_run(as_bill(it).key()))
+        {
+            transfer.purpose = Purpose::Unclear;
+        }
         match &transfer.purpose {
             Purpose::Other => {}
             Purpose::Bills(own) => bills.extend(own.iter().map(as_bill)),
-            Purpose::UnknownPayee => unknown.push(&transfer.payee),
-            Purpose::Unclear => left_out.push(omission_of(
-                transfer,
-                "unclear_transfer",
-                "its text and its amount do not show which bills it pays, or an earlier transfer has one of them. Send \
-                 your open invoices and repeat this, or `pay` those bills by their numbers",
-            )),
+            Purpose::UnknownPayee => unknown.push(transfer.payee.clone()),
+            Purpose::Unclear => left_out.push(omission_of_unclear(transfer)),
         }
     }
     unknown.sort();
@@ -323,11 +346,13 @@ fn omission(bill: &BillToPay, code: &str, why: &str) -> Value {
     json!({"counterparty": bill.counterparty, "number": bill.number, "code": code, "message": message})
 }
 
-fn omission_of(transfer: &gridlock_bookkeeping::Transfer, code: &str, why: &str) -> Value {
+fn omission_of_unclear(transfer: &gridlock_bookkeeping::Transfer) -> Value {
+    let why = "its text and its amount do not show which bills it pays, or an earlier transfer has one of them. Send your \
+               open invoices and repeat this, or `pay` those bills by their numbers";
     let (amount, payee) = (Money::cents(transfer.cents), one_line(&transfer.payee));
     let message =
         format!("Left out: the transfer of {amount} to {payee} in line {}, since {why}.", transfer.line);
-    json!({"line": transfer.line, "code": code, "message": message})
+    json!({"line": transfer.line, "code": "unclear_transfer", "message": message})
 }
 
 fn refusal(why: NoTransfers) -> Failure {

@@ -1,11 +1,12 @@
 //! What `watch` has sent and told, and where it looks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use gridlock_client::Firm;
-use gridlock_client::rules::{Key, PaymentRun};
+use gridlock_client::rules::Key;
 use gridlock_protocol::{Digest, RunId};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
@@ -22,8 +23,8 @@ pub struct Done {
     pub told_through: Option<RunId>,
     /// The last run that `clients --send` has written to `to-book`, or passed.
     pub filed_through: Option<RunId>,
-    /// The last payment run that `clients` has written to `to-bank`.
-    pub payment_run: Option<PaymentRun>,
+    /// The requests for payment runs that `clients` has made and not written to `to-bank`, each with its day.
+    pub unwritten_requests: BTreeMap<u64, Date>,
     /// Where the last round with files looked for them. See [`Paths::kept_in`].
     pub paths: Paths,
     /// The [fingerprint](crate::reading::Given::fingerprint) of the files that were last read.

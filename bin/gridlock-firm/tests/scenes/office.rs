@@ -93,6 +93,42 @@ fn each_clients_payment_run_is_written_once() {
 }
 
 #[test]
+fn neither_an_earlier_run_nor_one_that_was_made_by_hand_is_written_again() {
+    let a = Desk::new();
+    fs::create_dir(a.folder().join("inbox")).unwrap();
+    let days = [1, 2, 3].map(|it| a.date(it));
+    a.export("office/inbox/open.csv", &format!("1=10@{} 2=20@{} 3=30@{} >4=40", days[0], days[1], days[2]));
+    for (number, day) in (1..).zip(&days[..2]) {
+        overview(&a, &format!("--send --pay-due-by {day}"));
+        a.remove(&format!("office/to-bank/payment-run-{number}.csv"));
+    }
+    a.run(&format!("pay --due-by {} --out run.csv", days[2]));
+    for day in &days {
+        overview(&a, &format!("--send --pay-due-by {day}"));
+        assert_eq!(a.folder().join("to-bank").read_dir().unwrap().count(), 0, "{day}");
+    }
+}
+
+/// The closed run cannot have the bill, so its payment run is made at once.
+#[test]
+fn a_run_that_was_refused_its_file_needs_attention_until_it_is_written() {
+    let a = Desk::new();
+    fs::create_dir(a.folder().join("inbox")).unwrap();
+    a.export("office/inbox/open.csv", ">2=20");
+    overview(&a, "--send");
+    let [first, second] = [7, 8].map(|days| format!("--send --pay-due-by {}", a.date(days)));
+    a.close();
+    a.export("office/inbox/open.csv", "1=10 >2=20");
+    assert_eq!(overview(&a, &first)[0][3][0], "waits_for_run");
+    a.publish("");
+    for flags in [&*second, ""] {
+        assert_eq!(overview(&a, flags)[0][3], json!(["not_paid"]));
+    }
+    assert_eq!(overview(&a, &first)[0][3], json!([]));
+    assert!(a.read("office/to-bank/payment-run-1.csv").contains(",10.00,"));
+}
+
+#[test]
 fn a_layout_with_its_side_and_the_non_members_are_shared_also_with_later_clients() {
     let a = Desk::new();
     a.learn("41");

@@ -84,6 +84,14 @@ fn propose(a: &Desk, id: &str, transfers: &[(&str, &str, &str)]) {
     );
 }
 
+/// A structured remittance, whose amount has this name.
+fn document(kind: &str, number: &str, name: &str, euros: &str) -> String {
+    format!(
+        "<Strd><RfrdDocInf><Tp><CdOrPrtry><Cd>{kind}</Cd></CdOrPrtry></Tp><Nb>{number}</Nb></RfrdDocInf>\
+         <RfrdDocAmt><{name} Ccy='EUR'>{euros}</{name}></RfrdDocAmt></Strd>"
+    )
+}
+
 const BY_PROPOSAL: &str = "pay proposal.xml --out run.xml --booked-through 0";
 
 /// Run 1 has set off 400 of the bill RE1, and all of RE2.
@@ -199,12 +207,6 @@ fn a_proposal_is_lowered_in_place_and_its_other_transfers_pass() {
 
 #[test]
 fn a_transfer_is_paid_only_if_its_text_and_its_amount_show_its_bills() {
-    let document = |kind, number, name, euros| {
-        format!(
-            "<Strd><RfrdDocInf><Tp><CdOrPrtry><Cd>{kind}</Cd></CdOrPrtry></Tp><Nb>{number}</Nb></RfrdDocInf>\
-             <RfrdDocAmt><{name} Ccy='EUR'>{euros}</{name}></RfrdDocAmt></Strd>"
-        )
-    };
     let [first, second] =
         [("RE1", "1000.00"), ("RE2", "50.00")].map(|it| document("CINV", it.0, "RmtdAmt", it.1));
     let structured = first + &second + &document("CREN", "G1", "CdtNoteAmt", "25.00");
@@ -331,6 +333,110 @@ fn a_credit_is_taken_off_once() {
     assert_eq!([lines(&a), left_out(&report)], ["2=60", "1:credited"]);
     a.run(&due_by(&a, 9));
     assert_eq!(lines(&a), "3=500");
+}
+
+/// A proposal has paid RE1 less the credit G1, and the ledger has not booked that. Gives the report and the remittance.
+fn after_a_proposal_with_a_credit() -> (Desk, Value, String) {
+    let a = Desk::new();
+    a.run("contact Bravo B");
+    a.send("RE1=1000 RE2=70 G1=-25");
+    let text = document("CINV", "RE1", "RmtdAmt", "1000.00") + &document("CREN", "G1", "CdtNoteAmt", "25.00");
+    propose(&a, "M1", &[("Bravo", "975.00", &text)]);
+    let report = a.run(BY_PROPOSAL);
+    (a, report, text)
+}
+
+#[test]
+fn the_report_has_what_the_file_pays_after_a_proposals_credit() {
+    let (a, report, _) = after_a_proposal_with_a_credit();
+    assert_eq!(transfers(&a), "975");
+    let bill = &report["bills"][0];
+    assert_eq!([&report["pay_cents"], &bill["pay_cents"], &bill["credit_cents"]], [97_500, 97_500, 2500]);
+}
+
+#[test]
+fn a_changed_proposal_does_not_take_that_credit_again() {
+    let (a, _, text) = after_a_proposal_with_a_credit();
+    assert_eq!(a.run(BY_PROPOSAL)["is_repeated"], true);
+    propose(&a, "M2", &[("Bravo", "1045.00", &(text + &document("CINV", "RE2", "RmtdAmt", "70.00")))]);
+    assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), ":unclear_transfer");
+    assert_eq!(transfers(&a), "975");
+}
+
+#[test]
+fn nor_does_a_run_by_the_day() {
+    let (a, ..) = after_a_proposal_with_a_credit();
+    a.run(&due_by(&a, 0));
+    assert_eq!(lines(&a), "RE2=70");
+}
+
+#[test]
+fn a_run_by_the_day_pays_nothing_by_an_export_of_over_thirty_days() {
+    let a = Desk::new();
+    a.send(&format!("1=100@{0} 2=50@{0}", a.date(10)));
+    a.quiet_nights(31);
+    a.confirm_open("2", 50);
+    let report = a.run(&due_by(&a, 0));
+    assert_eq!([lines(&a), left_out(&report)], ["2=50", "1:needs_amount"]);
+}
+
+#[test]
+fn nor_by_files_that_newer_ones_have_overtaken() {
+    let a = Desk::new();
+    a.send("1=100 2=50");
+    a.export("new.csv", "2=10");
+    assert_eq!(a.error_of(&format!("{} new.csv", due_by(&a, 0))), "usage");
+
+    let a = Desk::new();
+    a.issue("1=100 2=50");
+    a.watch("inbox");
+    a.discard("1");
+    assert_eq!(a.error_of(&due_by(&a, 0)), "old_files");
+    a.watch("inbox");
+    a.run(&due_by(&a, 0));
+    assert_eq!(lines(&a), "2=50");
+}
+
+/// The first half was paid after the last export, and the run's payment is not booked yet.
+#[test]
+#[should_panic(expected = "known bug: a bill's second half passes for the rest of a part payment")]
+fn the_second_half_of_a_bill_is_paid_once() {
+    let a = Desk::new();
+    a.send("1=100");
+    a.export("to-pay.csv", "1=50");
+    a.run("pay to-pay.csv --out run.csv");
+    a.send("1=50");
+    assert_eq!(a.offer(), "", "known bug: a bill's second half passes for the rest of a part payment");
+}
+
+#[test]
+fn a_run_outlasts_a_restoration_from_before_it() {
+    let a = after_a_setoff();
+    let backup = a.cooperative.back_up();
+    a.night("RE1=100");
+    let line = due_by(&a, 0);
+    a.run(&line);
+    a.cooperative.restore_from(&backup);
+    assert_eq!(a.run(&line)["is_repeated"], true);
+    assert_eq!(lines(&a), "RE1=500 RE3=70 RE4=300");
+    assert_eq!([a.error_of(&due_by(&a, 1)), a.offer()], ["nothing_to_pay", ""]);
+}
+
+#[test]
+#[should_panic(
+    expected = "known bug: a restoration undoes the payment run of a computer that was never seen"
+)]
+fn so_does_that_of_a_second_computer() {
+    let a = after_a_setoff();
+    let backup = a.cooperative.back_up();
+    a.recovered("laptop").run(&due_by(&a, 0));
+    a.cooperative.restore_from(&backup);
+    a.attempt("send");
+    assert_eq!(
+        a.offer(),
+        "",
+        "known bug: a restoration undoes the payment run of a computer that was never seen"
+    );
 }
 
 #[test]

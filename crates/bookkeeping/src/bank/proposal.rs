@@ -44,10 +44,14 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// None, unless it shows which it pays.
+    pub fn bills(&self) -> &[ProposedBill] {
+        if let Purpose::Bills(bills) = &self.purpose { bills } else { &[] }
+    }
+
     /// Whether its bills come to more than its amount.
     pub fn lists_credits(&self) -> bool {
-        let sum = |bills: &[ProposedBill]| bills.iter().map(|it| u128::from(it.cents)).sum::<u128>();
-        matches!(&self.purpose, Purpose::Bills(bills) if sum(bills) > self.cents.into())
+        self.bills().iter().map(|it| u128::from(it.cents)).sum::<u128>() > self.cents.into()
     }
 }
 

@@ -76,7 +76,7 @@ pub struct Transfer {
 
 impl Row {
     /// Its part in a payment run.
-    pub(super) fn transfer(&self) -> Option<Transfer> {
+    pub fn transfer(&self) -> Option<Transfer> {
         if let Way::InRun(transfer) = self.paid?.way { Some(transfer) } else { None }
     }
 }

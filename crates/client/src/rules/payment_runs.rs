@@ -9,8 +9,8 @@ use gridlock_book::{Day, Side};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bill, Closed, Doubt, Facts, Figure, Key, NoFigure, Outcome, Paying, Rejection, Row, Sheet, Trace,
-    Transfer, Way, parse_day,
+    Bill, Closed, Doubt, Facts, Figure, Key, NoFigure, OFFER_DAYS, Outcome, Paying, Rejection, Row, Sheet,
+    Trace, Transfer, Way, parse_day,
 };
 
 /// So many can be repeated. The bills of earlier ones keep their marks.
@@ -93,7 +93,8 @@ impl Sheet {
         if self.payment_run(request).is_some() {
             return Ok(0);
         }
-        let free = paying.bills.iter().zip(self.why_each_is_in_no_run(paying)).filter(|it| it.1.is_none());
+        let free =
+            paying.bills.iter().zip(self.why_each_is_in_no_run(paying, facts)).filter(|it| it.1.is_none());
         let paying = Paying { bills: free.map(|it| *it.0).collect(), ..*paying };
         let figures = self.take_out_to_pay(&paying, facts);
         if is_late || figures.iter().any(|it| it.is_err_and(NoFigure::holds_up_a_run)) {
@@ -142,8 +143,11 @@ impl Sheet {
                 _ => Err(if run.is_some() { NoFigure::TooLate } else { NoFigure::NotSaved }),
             }
         };
-        let all =
-            paying.bills.iter().zip(self.why_each_is_in_no_run(paying)).zip(self.figures(paying, facts));
+        let all = paying
+            .bills
+            .iter()
+            .zip(self.why_each_is_in_no_run(paying, facts))
+            .zip(self.figures(paying, facts));
         let bills = Vec::from_iter(all.map(verdict));
         match run {
             Some(run) if bills.iter().flatten().filter(|it| it.run == run.number).count() != run.bills => {
@@ -157,7 +161,7 @@ impl Sheet {
     }
 
     /// Nobody looks at each line of a run's file. So it takes no bill that may be paid, disputed or in doubt.
-    fn why_each_is_in_no_run(&self, paying: &Paying) -> Vec<Option<NoFigure>> {
+    fn why_each_is_in_no_run(&self, paying: &Paying, facts: &Facts) -> Vec<Option<NoFigure>> {
         let have_left = HashSet::<_>::from_iter(&self.traces);
         let why = |&Bill { key, cents }: &Bill| {
             let Some(row) = self.rows.get(&key) else {
@@ -169,19 +173,26 @@ impl Sheet {
                 || matches!(row.closed, Some(Closed::Paid | Closed::Gone))
                 || row.lacks_marks
                 || row.has_risen();
+            let is_out_of_date = row.exported.is_some_and(|it| {
+                let file = self.exports.iter().find(|file| it.file == Some(file.id));
+                let last_word = row.dated.max(file.map(|file| file.date.day)).unwrap_or(row.seen);
+                last_word.0.saturating_add(OFFER_DAYS) < facts.now.day.0
+            });
             match row.transfer() {
                 Some(transfer) => Some(NoFigure::InPaymentRun(transfer.run)),
                 None if may_be_paid => Some(NoFigure::PaidBefore),
                 None if row.is_withdrawn => Some(NoFigure::Withdrawn),
                 None if row.is_collected => Some(NoFigure::Collected),
-                None => (cents.is_none() && !row.is_plain()).then_some(NoFigure::NeedsAmount),
+                None => {
+                    (cents.is_none() && (is_out_of_date || !row.is_plain())).then_some(NoFigure::NeedsAmount)
+                }
             }
         };
         paying.bills.iter().map(why).collect()
     }
 
-    /// For each account, the credits that no bill has as its own, and no earlier run has taken off a bill that is still
-    /// listed. A guess lowers no payment.
+    /// For each account, the credits that no bill has as its own, and no earlier run may have taken off a bill that is
+    /// still listed. A guess lowers no payment.
     fn credits_to_take_off(&self) -> HashMap<Key, u64> {
         let mut sums = HashMap::<Key, u64>::new();
         for (key, &cents) in &self.credits {
@@ -190,7 +201,9 @@ impl Sheet {
             }
         }
         for (key, row) in self.rows.iter().filter(|(_, row)| row.is_in_files()) {
-            let taken = row.transfer().map_or(0, |it| it.credit_cents);
+            // An amount that the firm gave may be net of any of them.
+            let was_given = row.paid.and_then(|it| it.figure?.open_cents).is_some();
+            let taken = row.transfer().map_or(0, |it| if was_given { u64::MAX } else { it.credit_cents });
             sums.entry(key.account()).and_modify(|sum| *sum = sum.saturating_sub(taken));
         }
         sums

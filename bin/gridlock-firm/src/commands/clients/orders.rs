@@ -61,11 +61,20 @@ pub struct Paying {
 
 impl Paying {
     /// The part that servers can see. It writes a pain.001 once the client has said from which account it pays.
-    pub fn start(session: &Session, day: Date, account: &mut Option<Account>) -> Result<Self> {
+    pub fn start(
+        session: &Session,
+        day: Date,
+        account: &mut Option<Account>,
+        done: &mut Done,
+    ) -> Result<Self> {
         let is_csv = Accounts::of(&session.firm)?.own.is_none();
         let request =
             Request { due_by: Some(day), booked_through: None, is_csv, from: None, new_accounts: Vec::new() };
         let plan = Plan::of(session, request, Given::default())?;
+        if !plan.was_made_before {
+            done.unwritten_requests.extend(plan.paying.request.map(|it| (it, day)));
+            done.store(&session.firm)?;
+        }
         session.firm.enqueue(Change::Pay(plan.paying.clone()))?;
         // Every connection ends with this runtime.
         let network = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -78,24 +87,44 @@ impl Paying {
         Ok(Self { plan, extension: if is_csv { "csv" } else { "xml" } })
     }
 
-    /// Writes its file once, since the office may have moved that to the bank. Gives its path, and what is left out.
+    /// Writes its file once, and only if the run was made here, since the bank may have it otherwise. Gives its path, and
+    /// what is left out.
     pub fn finish(
         self,
         session: &Session,
         account: &Account,
         done: &mut Done,
     ) -> Result<(Option<String>, Vec<Matter>)> {
+        let request = self.plan.paying.request.filter(|it| done.unwritten_requests.contains_key(it));
         let Written { file, run, unpaid, .. } = self.plan.finish(session, account)?;
         let matters = unpaid.iter().map(|it| Matter::new("not_paid", it)).collect();
-        let Some((file, run)) = file.zip(run).filter(|(_, run)| done.payment_run != Some(*run)) else {
-            return Ok((None, matters));
-        };
-        let folder = session.firm.path().join(TO_BANK);
-        std::fs::create_dir_all(&folder).with_context(|| format!("cannot write {}", folder.display()))?;
-        let path = folder.join(format!("payment-run-{}.{}", run.number, self.extension));
-        write_file(&path, file)?;
-        done.payment_run = Some(run);
+        let Some(request) = request else { return Ok((None, matters)) };
+        let mut written = None;
+        if let Some((file, run)) = file.zip(run) {
+            let folder = session.firm.path().join(TO_BANK);
+            std::fs::create_dir_all(&folder).with_context(|| format!("cannot write {}", folder.display()))?;
+            let path = folder.join(format!("payment-run-{}.{}", run.number, self.extension));
+            write_file(&path, file)?;
+            written = Some(path.display().to_string());
+        }
+        done.unwritten_requests.remove(&request);
         done.store(&session.firm)?;
-        Ok((Some(path.display().to_string()), matters))
+        Ok((written, matters))
     }
+}
+
+/// The runs that were made here and have had no file. No other request takes their bills.
+pub fn unwritten_runs(session: &Session) -> Result<Vec<Matter>> {
+    let requests = Done::of(&session.firm).unwrap_or_default().unwritten_requests;
+    if requests.is_empty() {
+        return Ok(Vec::new());
+    }
+    let sheet = session.firm.sheet()?;
+    let matter = |(request, day)| {
+        let number = sheet.payment_run(request)?.number;
+        let message =
+            format!("Payment run {number} has no file yet. Ask again for the bills that are due by {day}.");
+        Some(Matter::new("not_paid", message))
+    };
+    Ok(requests.into_iter().filter_map(matter).collect())
 }
