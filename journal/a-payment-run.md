@@ -48,7 +48,7 @@ It returns when the list stands at just that rest. We first asked no more, which
 
 **Neither is the month that gave 69%,** whose script we no longer have, so compare only within a pair. The first pair is kinder, and nearly all of its gain is in the opening backlog. We made the second to be as hard as the original. Each row is one run. A row can pass 100%, since the ideal is the best for each night and not for the month.
 
-In both rows of the second pair, one bill of 870.22 was due and never paid. We have not found out why.
+In both rows of the second pair, one bill of 870.22 was due and never paid. It is an e-invoice with a credit note. The run left it out, said so, and asked for `confirm`. `confirm --all` does not cover it, and the month's office does not answer that message.
 
 All 87 files in pain.001 from these months, our own and edited proposals, are valid by ISO's schemas, as the Python package `sepaxml` has them. So are two of that package's proposals after editing. No bank has seen one.
 
