@@ -55,3 +55,18 @@ Nights of up to 2,048 firms got the rule and nothing else. With it 1 run of 246 
 
 The [auditor's bound](../docs/upper-bound.md) is a thousand times too high on the net of 15,000, even where it is solved. So an audited night says that it fell back.
 The test of the known bug had asked that it does not. It now asks that the night balances, and that honest firms keep 99% of what an exact optimum leaves them.
+
+## A wavy net
+
+A model that had not seen the constants then judged them on new nets. Six of up to 25,000 colluders left honest firms 100%. But `wavy-net` left them 77%, where the former descent left 35%. It has only 6,000 colluders.
+Its flows come within a tenth of the optimum, and then its prices run away. These are runs of the model on that one draw:
+
+| Change, each by itself | Runs that fail, of 12 |
+|---|--:|
+| None; no hold; a hold in all steps | 9; 12; 9 |
+| Exact trees; two more rounds in each mend | 5; 9 |
+| Five more steps; five more iterations in each | 6; 1 |
+| A subtree's longest step is halved; doubled | 12; 4 |
+
+So the limit on a subtree's step holds the prices back. With four times that limit in the first two thirds of the steps, 8 of 40 runs on five such nets fail where 30 did, and none of 18 dense nets.
+But giants and near ties then lose 0.25 and 0.7 in *q*.
