@@ -2,7 +2,7 @@
 
 10 January 2027.
 
-**The problem.** The descent was two thirds of a full-size night's gates, and our aim was a third less. **We got about 6% at full size, 15% at 100,000 firms, and nothing for a pilot.**
+**The problem.** The descent was two thirds of a full-size night's gates, and our aim was a third less. **We got 2% at full size, 15% at 100,000 firms, and nothing for a pilot.**
 
 Figures are from the model in C++ of `calmer-model.patch`. Its gates are calculated for 5.2 million accounts, so only their ratios count. *q* is about the mean log₁₀ of the error, so lower is better.
 
@@ -31,13 +31,13 @@ So **near ties stand in the way:** without them about two thirds of the gates wo
 | Lattices of cents, and other awkward shapes | 16 | −1.16; 2 | **−0.82; 3** |
 | Squares of up to 100,000 firms | 8 | −0.51; 0 | −0.56; 0 |
 | Bands and tubes | 72 | −1.37; 0 | −1.38; **1** |
-| Gates at 131,072 firms; at 400,000 | | 1,536e9; 1,592e9 | 1,302e9; 1,502e9 |
+| Gates at 131,072 firms; at 400,000 | | 1,536e9; 1,592e9 | 1,302e9; 1,567e9 |
 
 A run *fails* at a tolerance that is mostly far stricter than our promises. Two things got worse. Lattices of cents lost up to 1.2e-4. And `two-bands` ends about twice as far from balance: honest firms kept 99.56% in the worst of 72 runs, where they had kept all.
 
 ## The end of a full-size night
 
-Each loss is one run on a `regions` of 400,000 firms. We used both of our seeds for this choice.
+A loss is of one run, unless it says otherwise, on a `regions` of 400,000 firms. We used both of our seeds for this choice.
 
 | | Gates | Loss |
 |---|--:|--:|
@@ -46,7 +46,10 @@ Each loss is one run on a `regions` of 400,000 firms. We used both of our seeds 
 | With lighter weights and slower rooms at the end | 1,316e9 | 6.1e-6 |
 | And more iterations there, in five ways | 1,364e9 to 1,424e9 | 4.7e-7 to 1.6e-5 |
 | And a floor that rises earlier | 1,408e9 | 6.5e-6 and 1.5e-5 |
-| **And two more steps** | **1,502e9** | **1.5e-6 and 1.8e-7** |
+| And two more steps, in 10 runs | 1,502e9 | Nine up to 3.9e-6, and one of 2.6e-5 |
+| **And a last step as gentle as before, with more iterations ahead of it, in 12 runs** | **1,567e9** | **Up to 4.0e-6** |
+
+**Wrong guess.** We first took the row of 1,502e9, on two good runs. But the loss has a long tail, which two runs do not show. The former constants had lost up to 1.6e-6 in seven runs, so ours may still be a little worse.
 
 ## The search
 

@@ -68,5 +68,5 @@ Its flows come within a tenth of the optimum, and then its prices run away. Thes
 | Five more steps; five more iterations in each | 6; 1 |
 | A subtree's longest step is halved; doubled | 12; 4 |
 
-So the limit on a subtree's step holds the prices back. With four times that limit in the first two thirds of the steps, 8 of 40 runs on five such nets fail where 30 did, and none of 18 dense nets.
-But giants and near ties then lose 0.25 and 0.7 in *q*.
+So the limit on a subtree's step holds the prices back. With four times that limit in the first two thirds of the steps, 4 of 25 runs on five such nets fail where 18 did, and none of 18 dense nets where one did.
+But giants and near ties then lose 0.25 and 0.7 in *q*. We did not take it, since the tests of quality have not run with it. It adds 200 to the first two numbers of `limit` in `tuning/large.rs`.
