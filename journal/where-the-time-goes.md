@@ -1,0 +1,6 @@
+# Where a full-size night's time goes
+
+10 January 2027.
+
+**The question for real machines.** How long is a full-size night on today's circuit, with a dead disk and a dead machine, and what do the members do or wait for meanwhile?
+One machine cannot say: five members need 40 cores and links of their own. The smallest cluster that answers it has seven servers of 8 cores, and one machine for the firms.
