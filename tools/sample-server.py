@@ -43,6 +43,7 @@ def sample(process: Path) -> dict[str, object]:
         "running": states["R"],
         "on_disk": states["D"],
         "unacknowledged_bytes": sum(int(row[4].split(":")[0], 16) for row in sockets if row[3] == ESTABLISHED),
+        "bytes_sent": max(int(row[9]) for row in table("/proc/net/dev", skip=2) if row[0] != "lo:"),
         "server_ticks": int(own[11]) + int(own[12]),
         "resident_pages": int(own[21]),
         "machine_ticks": [int(ticks) for ticks in table("/proc/stat")[0][1:9]],
