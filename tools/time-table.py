@@ -10,6 +10,7 @@ import bisect
 import collections
 import dataclasses
 import datetime
+import itertools
 import json
 import re
 import statistics
@@ -22,6 +23,7 @@ STEP = re.compile(r'stepped phase="(.*?)" seconds=(\S+) and_gates=(\d+)')
 SENDING_BYTES = 64 << 10
 LINK_THREADS = {"link-sender", "link-receiver"}
 SERVICE_THREADS = {"tokio-rt-worker"}
+MEMBERS = 5
 TICKS_A_SECOND = 100
 ACTIVITIES = ["Computing and sending", "Computing only", "Sending only", "On disk", "Waiting for peers"]
 
@@ -50,7 +52,7 @@ class Server:
             step = self.steps[bisect.bisect(beginnings, time) - 1]
             return step.began <= time <= step.ended and phase in (None, step.phase)
 
-        return [(a, b) for a, b in zip(self.samples, self.samples[1:]) if is_within(b["time"])]
+        return [(a, b) for a, b in itertools.pairwise(self.samples) if is_within(b["time"])]
 
 
 def read(folder: Path) -> Server:
@@ -93,11 +95,13 @@ def use(spans: list[tuple[Sample, Sample]]) -> list[str]:
     ]
 
 
-def finishes(servers: list[Server], phase: str) -> list[tuple[float, str]]:
-    """When each member ended the phase's last step, in order."""
-    last = max((step for server in servers for step in server.steps if step.phase == phase), key=lambda step: step.ended)
-    ends = [(step.ended, server.name) for server in servers for step in server.steps if step.gates_so_far == last.gates_so_far and step.phase == phase]
-    return sorted(ends)[-5:]
+def finishes(servers: list[Server], steps: list[Step], phase: str) -> list[tuple[float, str]]:
+    """When each member ended the phase, in order. Of a phase that comes back, the longest stretch counts."""
+    in_order = sorted(steps, key=lambda step: step.gates_so_far)
+    stretches = [list(stretch) for name, stretch in itertools.groupby(in_order, lambda step: step.phase) if name == phase]
+    last = max(stretches, key=lambda stretch: sum(step.ended - step.began for step in stretch))[-1].gates_so_far
+    ends = [(step.ended, server.name) for server in servers for step in server.steps if step.gates_so_far == last]
+    return sorted(ends)[-MEMBERS:]
 
 
 def row(*cells: str) -> None:
@@ -117,7 +121,7 @@ def main(folders: list[str]) -> None:
 
     heading("Phase", "Half done, s", "All done, s", "Last", *uses)
     for phase in dict.fromkeys(step.phase for step in steps):
-        ends = finishes(servers, phase)
+        ends = finishes(servers, steps, phase)
         if spans := [span for server in servers for span in server.spans(phase)]:
             half = statistics.median(time for time, _ in ends)
             row(phase, f"{half - start:.1f}", f"{ends[-1][0] - start:.1f}", ends[-1][1], *use(spans))
