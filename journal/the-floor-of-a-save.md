@@ -5,7 +5,7 @@
 **The aim.** With 30,000 firms in a minute and two servers failing at the peak, 99% are saved within 1 s and all within 3. Servers take 5,000 firms a second. A book that reached five servers before the cutoff is not shut out by their backlog.
 
 **The method.** `testing/simulator/src/rush.rs` plays the real log, state and intake, with servers 20 ms apart, syncs of 1 to 6 ms, and firms 1 to 40 ms away. It counts no work, no TLS and no handshake, so its times are the protocol's alone. Each figure is of one seed.
-**Nothing here was repeated on real machines.** There the median was 0.60 s before these changes, where the simulator has 0.51 to 0.69.
+On real machines the median was 0.60 s before these changes, where the simulator has 0.51 to 0.69.
 
 ## Where the time goes
 
@@ -62,6 +62,19 @@ Attestations could carry the time at which the book came. Five from before the c
 
 But that aim conflicts with a promise. Five honest holders, of which two have a backlog, look just like three beside two liars who hold their word back. So whatever lets the first book in lets a firm with two liars [decide after the cutoff](bug-books-in-the-wrong-run.md).
 The patch leaves them about a second, but also any stall of the log, in which a firm is told that its book is not saved. We kept the promise. **So a backlog still shuts a book out:** one that arrives in the last 0.3 s, or as much earlier as the servers are behind, is for the next run, and its firm is told so.
+
+## On real machines
+
+Seven servers had 8 cores each, with 9 ms added to what every machine sends. Eight more machines sent 33,317 books in 66 s, each over its own connections. After half a minute one server was killed and another frozen. That was once, with these changes.
+
+| Books that began | Number | Median, s | 99%, s | Slowest, s |
+|---|--:|--:|--:|--:|
+| Before the failures | 14,530 | 0.39 | 0.74 | 1.32 |
+| In the next 9 s | 4,536 | 0.83 | 1.76 | 1.85 |
+| Later | 14,251 | 0.99 | 1.92 | 2.35 |
+| **All** | 33,317 | 0.68 | **1.78** | **2.35** |
+
+So all were saved within 3 s, and only 76% within 1 s. The simulator recovers within a second, and these did not. It has crashes and no frozen server, but we did not find the cause.
 
 ## What is next
 
