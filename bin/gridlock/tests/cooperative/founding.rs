@@ -270,7 +270,7 @@ fn a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
     // The shorter chains are solved before the cap.
-    for (chain, is_solved) in [(100, true), (400, true), (4000, false)] {
+    for (chain, is_solved) in [(100, true), (400, true), (6500, false)] {
         gridlock(dir, &format!("generate --firms 20 --invoices 100 --chain {chain} --out {chain}.csv"));
         let rehearse = |flags| answer(dir, &format!("rehearse --invoices {chain}.csv{flags}"));
         let [fixed, capped] = ["", " --until-optimal"].map(rehearse);
