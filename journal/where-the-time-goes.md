@@ -8,9 +8,7 @@
 2. In that night a member sent 90 MB/s where bare TCP carried 230. Which rule for sending keeps such links full? Five more machines.
 3. Does [the rush](the-floor-of-a-save.md) meet its aim at 20 ms? How long is a pilot between cities when each member has cores of its own? Eight small machines.
 
-**The machines** had 8 AMD EPYC cores and 32 GiB, and round trips of 3 ms. They share their hosts, and their traffic goes through tunnels on their own cores. Both nights had the same seven, as they were given to us, and the same `market` of 400,000 firms and 12 million invoices (seed 6301), padded to 8 slots.
-
-@SECOND@
+**The machines** had 8 AMD EPYC cores and 32 GiB, and round trips of 3 ms. They share their hosts, and their traffic goes through tunnels on their own cores. Every night had the same seven, as they were given to us, and the same `market` of 400,000 firms and 12 million invoices (seed 6301), padded to 8 slots.
 
 ## The night before this day's changes
 
@@ -27,14 +25,34 @@ So it took 2.2 times its limit. Bare TCP's slowest machine had 206 MB/s just bef
 `tools/sample-server.py` looked at each member five times a second, and `tools/time-table.py` made these tables. Times count from the first step, which came 15 s after the close. Publication took 5 s more after the last.
 Of five members, nine tenths are all five. *Computing* means that at least one thread of the circuit could run, and *sending* that a link's thread could, or that over 64 KiB were unacknowledged.
 
-@TABLE1@
+| Phase | Half done, s | All done, s | Last | Computing and sending | Computing only | Sending only | On disk | Waiting for peers | Cores: server; rest; stolen | MB/s | Disk busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| carry forward | 4.3 | 4.6 | 5 | 24% | 69% | 2% | 1% | 3% | 3.4; 0.3; 0.8 | 14 | 3% |
+| join | 329.2 | 329.3 | 2 | 54% | 20% | 18% | 0% | 8% | 2.5; 0.6; 0.8 | 89 | 3% |
+| pair netting | 353.9 | 353.9 | 2 | 54% | 15% | 18% | 0% | 12% | 2.5; 0.6; 0.6 | 86 | 2% |
+| descent | 2877.4 | 2877.5 | 2 | 76% | 5% | 14% | 0% | 5% | 2.7; 0.9; 0.5 | 112 | 2% |
+| settlement | 3061.8 | 3061.9 | 2 | 68% | 9% | 14% | 0% | 9% | 2.5; 0.9; 0.3 | 128 | 2% |
+| splitting | 3741.1 | 3741.2 | 2 | 66% | 12% | 15% | 0% | 6% | 3.0; 0.9; 0.3 | 119 | 1% |
+| rings | 3757.7 | 3757.8 | 2 | 53% | 14% | 21% | 0% | 12% | 2.3; 0.9; 0.2 | 114 | 2% |
+| distribution | 3789.1 | 3789.2 | 2 | 63% | 10% | 18% | 0% | 9% | 2.4; 0.7; 0.6 | 98 | 2% |
+| final check | 3815.4 | 3815.5 | 2 | 70% | 14% | 11% | 0% | 5% | 3.4; 0.9; 0.2 | 142 | 1% |
+
+| Server | Seconds in steps | Computing and sending | Computing only | Sending only | On disk | Waiting for peers | Cores: server; rest; stolen | MB/s | Disk busy | Peak GiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 1739 | 75% | 8% | 13% | 0% | 4% | 2.8; 0.9; 0.6 | 120 | 2% | 11.5 |
+| 2 | 3697 | 69% | 8% | 16% | 0% | 7% | 2.8; 0.9; 0.1 | 111 | 2% | 12.0 |
+| 3 | 1203 | 64% | 10% | 20% | 0% | 6% | 2.7; 0.8; 0.1 | 126 | 1% | 11.6 |
+| 4 | 3703 | 68% | 8% | 16% | 0% | 8% | 2.5; 0.8; 0.5 | 111 | 2% | 11.8 |
+| 5 | 1958 | 79% | 7% | 10% | 0% | 3% | 3.0; 0.8; 0.7 | 101 | 2% | 10.5 |
+| 6 | 3696 | 71% | 8% | 16% | 0% | 5% | 2.7; 0.9; 0.6 | 114 | 2% | 12.0 |
+| 7 | 2491 | 78% | 7% | 11% | 0% | 4% | 2.9; 0.9; 0.9 | 109 | 3% | 10.5 |
 
 **There is no long tail, since members move in step.** Each phase ends within 0.3 s for all five, and which is last means nothing. The tail is inside every layer, where four wait for the slowest. A member nearly always has something to do, but only for a third of its cores and under half of its link.
 
 | Outside the steps | Seconds |
 |---|--:|
 | From the close to the first step: the probe of the links, and reading the books | 15 |
-| The join waits for its large checkpoints to be sealed | 48 |
+| The join waits for its large checkpoints to be sealed | 44 |
 | A dead disk at 48%, until the circuit was as far again. The server had caught up after 117 s. | 19 |
 | A silent machine at 64%, likewise | 18 |
 
@@ -85,6 +103,12 @@ Noise between minutes is larger than most effects, so rivals took turns step by 
 - **Flights** gained on emulated links, and so were on for all distant committees for twenty minutes. At full size they lost a quarter.
 
 A first try at the rush sent all firms from one machine, beside a rehearsal. That machine fell behind before any server failed, and saves took up to 112 s. It says nothing of the servers.
+
+## A pilot on seven machines
+
+Each server had 4 cores, 100 Mbit/s and 31 ms to the others, with packets of up to 60,000 bytes. With `4108d83f`, a fresh `market` of 2,000 firms took **773 s,** and equalled its rehearsal.
+The descent took 501 s, the sweeps 68 and the splitting 150. Its 27,962 trips need 432 s, and a member's 2.6 GB need 209.
+A member used a fifth of a core. It was sending in 57% of the samples, computing in 17%, and only waiting in 26%. Such a packet takes 4.8 ms at each end of such a link, which may be why [flights](flights.md) show no gain here. We did not run the old build on these machines.
 
 ## What stands in the way
 
