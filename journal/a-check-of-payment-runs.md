@@ -4,7 +4,7 @@
 
 ## What was wrong
 
-Each has a test that failed first.
+Each was reproduced first, and has a test.
 
 | Find | Rule now |
 |---|---|
@@ -16,6 +16,7 @@ Each has a test that failed first.
 | A run that was refused its file, since a night had closed, was never written or named if the next request had another day. | It needs attention until it is written. |
 | FatturaPA: tax was taken off a total that was net already, but for a fee. An example of `invopop/gobl.fatturapa` that asks for 1,728.08 was read as 1,456.28. | A total below the sum of its rates is net, if payments bear that out. |
 | A deposit by card beside two transfers counted as owed, in another of its examples. | Such an invoice is asked about, also in Facturae. |
+| Notes such as `Račun je že plačan`, `Opłacona` and `Fattura quietanzata` did not count as saying that a bill is paid. | They do. `Cobrada` still does not. |
 
 We first thought of writing an office's file only in the call that makes its run. That loses the file of a run which is made while a night has closed.
 
@@ -33,5 +34,6 @@ A credit is also taken twice if a later proposal lists it without the bills of t
 - On seven real servers: a proposal of `sepaxml`, with `pay` killed while it waited for the night, was lowered by just the setoffs. A second computer wrote the same file as the first, and put none of its bills into another.
 - Names and numbers with formulas and markup stayed text, and that pain.001 was valid by ISO's schema.
 - Against the in-process cooperative: two computers at once, an old copy of a folder, a new key, `confirm --all`, `withdraw --undo --all`, an e-invoice that stayed for 140 days, and a restore from before the folder's own run.
+- On seven real servers, restored from a backup that lacked a payment run and a withdrawal: both stayed in force, and the run gave the same file.
 
-No example of Facturae or e-SLOG from outside was tried, and no restore on real servers.
+No example of e-SLOG from outside was tried.

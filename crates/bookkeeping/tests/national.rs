@@ -99,6 +99,17 @@ fn an_instalment_by_card_beside_a_transfer_may_be_paid_already() {
 }
 
 #[test]
+fn a_note_in_the_formats_own_language_may_say_that_it_is_paid() {
+    let italian = "</Numero><Causale>Fattura quietanzata</Causale>";
+    assert_eq!(FATTURAPA.with(&[("</Numero>", italian)]), "unclear_text");
+    let polish = "<Platnosc><OpisPlatnosci>Opłacona</OpisPlatnosci>";
+    assert_eq!(KSEF.with(&[("<Platnosc>", polish)]), "unclear_text");
+    let slovene =
+        "<S_FTX><D_4451>GEN</D_4451><C_C108><D_4440>Račun je že plačan</D_4440></C_C108></S_FTX><G_SG1>";
+    assert_eq!(ESLOG.with(&[("<G_SG1>", slovene), (">100.00<", ">0.00<")]), "unclear_text");
+}
+
+#[test]
 fn fatturapa_has_lots_credit_notes_terms_and_documents_for_the_tax_office() {
     let body = &FATTURAPA.0[FATTURAPA.0.find("<FatturaElettronicaBody>").unwrap()..].replace("41/A", "42/A");
     let second = body.replace("2027-02-03", "2027-03-03");
