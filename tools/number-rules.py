@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares rules for normalising invoice numbers: the table in journal/matching-and-importing.md.
+"""Compares rules for normalising invoice numbers: the table in journal/reading-files/matching-and-importing.md.
 
 The numbering schemes and the retypings are made up. They show what each rule can and cannot
 forgive, not how often it happens.

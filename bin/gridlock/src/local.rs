@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["audit", "firms", "hosts"])]
     stop: bool,
     // Off by default, as in a charter, since an auditor learns totals and costs gates. `Terms::auditor` says what
-    // it gains. Turn it on to try an auditor's commands. See `journal/the-auditors-bound.md`.
+    // it gains. Turn it on to try an auditor's commands. See `journal/guarantees/the-auditors-bound.md`.
     /// Name an auditor in the charter, whose key is `auditor.key` in the folder.
     #[arg(long)]
     audit: bool,
@@ -43,7 +43,7 @@ pub struct Args {
     #[arg(long, default_value_t = 7100, requires = "hosts")]
     first_port: u16,
     // One by default, since on one computer more only share its cores. They gain what `docs/shards.md` says where each
-    // has cores and a link of its own. Give more to try workers out. See `journal/shards.md`.
+    // has cores and a link of its own. Give more to try workers out. See `journal/shards/shards.md`.
     /// Make each operator so many processes: its server, and workers from 1 on.
     #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(1..=16), conflicts_with_all = ["stop", "hosts"])]
     machines: Option<u16>,

@@ -7,7 +7,7 @@ use gridlock_protocol::ScheduleMode;
 #[group(id = "mode", multiple = false)]
 pub struct ModeFlags {
     // Both are off by default, since they open bits that depend on the books. `ScheduleMode` says what each gains
-    // and when to turn it on. See `journal/until-balanced.md` and `journal/choosing-and-capping-a-mode.md`.
+    // and when to turn it on. See `journal/guarantees/until-balanced.md` and `journal/guarantees/choosing-and-capping-a-mode.md`.
     /// Stop as soon as the night is settled, and go on for longer if it is not. That opens how hard it was.
     #[arg(long)]
     until_balanced: bool,

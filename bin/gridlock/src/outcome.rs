@@ -27,7 +27,7 @@ pub struct Options {
     #[arg(long, value_name = "N", requires = "mode", default_value_t = Limits::default().max_further_blocks)]
     pub max_blocks: u32,
     // Off by default, as in a charter, since an auditor learns totals and costs gates. `Terms::auditor` says what
-    // it gains. Turn it on to see how far a result can be from the optimum. See `journal/the-auditors-bound.md`.
+    // it gains. Turn it on to see how far a result can be from the optimum. See `journal/guarantees/the-auditors-bound.md`.
     /// Run as if the charter named an auditor, who learns an upper bound on the optimum.
     #[arg(long)]
     pub audit: bool,

@@ -26,7 +26,7 @@ pub struct Args {
     seed: Coins,
     // Off by default, since `demo` does not pad, and a rehearsal repeats their runs. It gains the schedule,
     // the cost and the setoffs of a run on clients' books. Turn it on to repeat or to size such a run. See
-    // `journal/bug-rehearsals-did-not-pad.md`.
+    // `journal/bugs/rehearsals-did-not-pad.md`.
     /// Pad books to the usual shape of at most so many slots a side, as firms' own programs do: a seventh of their
     /// quota, up to the charter's `usual_slots_a_side`. `demo` does not pad.
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1024))]

@@ -149,13 +149,13 @@ impl Shape {
 pub struct Padding {
     // Off by default, at zero. It hides how many invoices a firm has, up to this number and beyond the usual shape.
     // That gain has no measure. It is off because every run pays for padding, and it counts against the firm's
-    // quota. Turn it on if the firm's size is a secret. See `journal/bug-shape-shows-the-size-of-a-book.md`.
+    // quota. Turn it on if the firm's size is a secret. See `journal/bugs/shape-shows-the-size-of-a-book.md`.
     /// Pad each side to at least this many slots.
     pub min_slots_a_side: u32,
     // Off by default. It hides the number of partners of a book that is larger than the usual shape, a gain that
     // has no measure. It is off because the solver pays for each account: with one for every invoice a night took
     // 234,254 gates an invoice, against 127,468 at `9b0cdbe`. Turn it on if that number is a secret. See
-    // `journal/join.md`.
+    // `journal/join/join.md`.
     /// Claim an account for every slot, so that the shape says nothing of the number of partners.
     pub hide_partners: bool,
 }

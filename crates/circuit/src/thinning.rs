@@ -3,7 +3,7 @@
 //! One term of a segment takes up the later ones two by two, in a chain of full adders whose XORs are free. If the count is
 //! even, an odd one out comes before it. Those two are left, followed by the carries.
 //!
-//! This is a third of all that a small night records, so it is written in few operations: see `journal/fewer-cycles.md`.
+//! This is a third of all that a small night records, so it is written in few operations: see `journal/circuit/fewer-cycles.md`.
 
 use crate::{Bits, Int, Selection, width_of};
 

@@ -13,17 +13,17 @@ use crate::rules::{OFFER_DAYS, Row, parse_day};
 pub struct Choices {
     // Off by default, since the invoices of a firm that sends seldom would drop out. It ends what a forgotten book
     // can do. In a model of firms that look weekly, seven days gained nothing: 8.22% of setoffs were paid as well,
-    // with or without. Turn it on if the firm may stop sending without notice. See `journal/paying-twice.md`.
+    // with or without. Turn it on if the firm may stop sending without notice. See `journal/offers/paying-twice.md`.
     /// An invoice takes part for so many days from its file's date, and never for more than [`OFFER_DAYS`].
     pub stands_days: Option<u16>,
     // Seven by default. In a model of firms that look weekly, that took the share of setoffs that were also paid from
-    // 8.22% to none, for 2% less setoff. See `journal/paying-twice.md`.
+    // 8.22% to none, for 2% less setoff. See `journal/offers/paying-twice.md`.
     /// An invoice takes part only in runs that are at least so many days before its pay day. With this set, a
     /// payable's due date is its pay day unless it has [one of its own](Row::pay_day).
     pub days_before_paying: Option<u16>,
     // Off by default, since it tells a partner something of this firm's book. The partner gains the reason why an
     // invoice did not match. How much more is cleared for it was not measured. Turn it on if the charter gives
-    // reasons and the firm wants mistakes found. See `journal/reasons.md`.
+    // reasons and the firm wants mistakes found. See `journal/offers/reasons.md`.
     /// See [`gridlock_book::Options::consents`].
     pub tells_partners: bool,
 }

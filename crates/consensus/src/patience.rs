@@ -2,7 +2,7 @@
 //!
 //! A fixed limit fails for ever on a link that is too thin or too long for it. So a peer that is alive and runs out of
 //! time is taken to need twice as much. Every peer then gets what the slowest needs, leaving out two that may be faulty.
-//! `journal/deadlines.md` has the argument.
+//! `journal/log/deadlines.md` has the argument.
 
 use std::cmp::Reverse;
 use std::time::{Duration, SystemTime};

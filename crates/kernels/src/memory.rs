@@ -39,7 +39,7 @@ pub fn return_freed_pages() {
 }
 
 /// Lets any thread use the pages of this one whose blocks others have freed. An idle thread would keep one for each size
-/// of block, of up to 4 MiB. See `journal/the-pages-of-idle-workers.md`.
+/// of block, of up to 4 MiB. See `journal/measurements/the-pages-of-idle-workers.md`.
 pub fn share_empty_pages() {
     // SAFETY: any thread may call it at any time, and it touches no block that is in use.
     unsafe { mi_collect(false) }

@@ -31,7 +31,7 @@ impl Level {
         static CURRENT: LazyLock<Level> = LazyLock::new(|| {
             // The cap is off by default, since it gains no speed: a gate took 1.45 ns with AVX-512, 1.83 with AVX2
             // and 25 with portable code. Turn it on to test or measure another processor's code, or to rule out a
-            // fault in the wider one. See `journal/the-and-check.md`.
+            // fault in the wider one. See `journal/five-of-seven/the-and-check.md`.
             let cap = match std::env::var("GRIDLOCK_SIMD").as_deref() {
                 Ok("portable") => Level::Portable,
                 Ok("avx2") => Level::Avx2,

@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     harness.delay = Duration::from_millis(round_trip_ms.first().map_or(0, |&ms| ms as u64)) / 2;
     let tuning = &mut harness.tuning;
     // Off by default, so that the servers' sizes are measured. No other batch gained: 1.45 to 1.72 ns a gate, against
-    // 1.36. Turn them on to tune for another processor. See `journal/the-and-check.md` and `journal/layers.md`.
+    // 1.36. Turn them on to tune for another processor. See `journal/five-of-seven/the-and-check.md` and `journal/links/layers.md`.
     for (name, size) in [
         ("BATCH_WORDS", &mut tuning.batch_words),
         ("ONE_TRIP_WORDS", &mut tuning.one_trip_words),

@@ -32,26 +32,26 @@ pub struct Terms {
     // solver, the bound was mostly within 0.5% of the optimum on good nights. It is off because the auditor learns
     // what nobody else does, and the bound cost 10,024 gates an invoice on top of 67,629 at 400,000 firms (recorded
     // in `494e824`). Turn it on if somebody is to watch whether the schedule is long enough. See
-    // `journal/the-auditors-bound.md` and `journal/fewer-gates.md`.
+    // `journal/guarantees/the-auditors-bound.md` and `journal/circuit/fewer-gates.md`.
     /// Who may learn each run's total, its upper bound and whether it fell back.
     pub auditor: Option<PublicKey>,
     // Off by default. It gains an explanation where a mistake of number or amount leaves an invoice out, as 12 of
     // 16 ordinary ones did, for about 15 gates an invoice by count. How much more is cleared for it was not
     // measured. It is off because promise 5 gives a firm only its setoffs. Turn it on if the members would rather
-    // find their mistakes. See `journal/reasons.md`.
+    // find their mistakes. See `journal/offers/reasons.md`.
     /// Whether a firm may be told why an invoice did not take part, if the other firm consents. That is more than its
     /// setoffs, so it is off unless the founders or an amendment choose it.
     #[serde(default)]
     pub gives_reasons: bool,
     // On unless it is set to false. The list gains a warning of a mistyped id, whose invoices are never set off; how
     // often was not measured. It is withheld because promise 5 gives a firm only its setoffs. Set this to false if
-    // membership is no secret. See `journal/bug-firms-are-told-who-is-a-member.md`.
+    // membership is no secret. See `journal/bugs/firms-are-told-who-is-a-member.md`.
     /// Whether firms are given no list of the members. Without this term they get none.
     #[serde(default)]
     pub hides_members: Since<2, bool>,
     // Off by default. It gains the match rate in the manager's report. It is off because exact sums show single
     // firms, and let an auditor with one firm's help test a partner's invoices. Turn it on if the members trust the
-    // auditor with that. See `journal/bug-the-auditors-totals-showed-single-firms.md`.
+    // auditor with that. See `journal/bugs/the-auditors-totals-showed-single-firms.md`.
     /// Whether the auditor also learns the number and the sum of the rows that were sent, and of those that matched.
     #[serde(default)]
     pub audits_matching: Since<3, bool>,
@@ -73,12 +73,12 @@ pub struct Terms {
 #[serde(deny_unknown_fields, default)]
 pub struct Web {
     // Off by default, since only the operators can say which build they vouch for. No firm can join in a browser
-    // without it, so turn it on before any is to. See `journal/safer-defaults.md`.
+    // without it, so turn it on before any is to. See `journal/charter/safer-defaults.md`.
     /// The SHA-256 of the one file of the firm's page that the operators vouch for, in hexadecimal.
     pub page_sha256: Option<String>,
     // Off by default, since each operator must then run a web server. It lets browsers through that may only call
     // port 443. That gain was not measured, and no real web server has been tried. Turn it on if firms' offices
-    // block the public ports. See `journal/a-client-in-the-browser.md`.
+    // block the public ports. See `journal/firms-programs/a-client-in-the-browser.md`.
     /// For each server in order, a `wss://` address that leads to its public one. Without these, browsers call the
     /// public addresses themselves, which an office's proxy may not allow.
     pub urls: Vec<String>,
@@ -152,7 +152,7 @@ impl Limits {
     /// The least quota that is left for a firm which has none of its own.
     pub const LEAST_SHARE: u32 = 32;
     /// What an account takes of a member's memory in the solver, in units of what a slot takes in the join. Those are
-    /// never at their peaks together. See `journal/bug-books-that-do-not-fit.md`.
+    /// never at their peaks together. See `journal/bugs/books-that-do-not-fit.md`.
     pub const SLOTS_AN_ACCOUNT: u64 = 3;
     /// The most that a book takes on a server's disk, for each slot that it counts for.
     pub const KEPT_BYTES_A_SLOT: u64 = 152;
@@ -234,10 +234,10 @@ impl Default for Limits {
             max_kept_megabytes: 460_000,
             max_books_a_run: 100,
             enrolment_signatures: WITNESSES as u8,
-            // At most about four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
+            // At most about four times a fixed run: see `journal/guarantees/choosing-and-capping-a-mode.md`.
             max_further_blocks: 4,
             refresh_every_runs: 30,
-            // See `journal/bug-shape-shows-the-size-of-a-book.md`.
+            // See `journal/bugs/shape-shows-the-size-of-a-book.md`.
             usual_slots_a_side: 32,
         }
     }

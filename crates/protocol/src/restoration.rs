@@ -1,4 +1,4 @@
-//! Bringing a cooperative back from a backup. `journal/backups-without-seeds.md` has the argument.
+//! Bringing a cooperative back from a backup. `journal/sealing/backups-without-seeds.md` has the argument.
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};

@@ -68,13 +68,13 @@ pub enum ScheduleMode {
     // off because it opens bits that depend on the books, and colluders can force it to its cap. With an earlier
     // solver (recorded in `3ea7e39`), ordinary economies of 4,000 to 40,000 firms were certified at 1.1 to 3.4
     // times the gates of a fixed run. Its gain at 400,000 firms was not measured. Turn it on where exactness is
-    // worth that leak and time, as at a month end. See `journal/choosing-and-capping-a-mode.md`.
+    // worth that leak and time, as at a month end. See `journal/guarantees/choosing-and-capping-a-mode.md`.
     /// Once the result is proved optimal. Servers learn how long that took.
     UntilOptimal,
     // Off by default. It ends an ordinary night early and lets a hard one go on: at `d13684a`, 400,000 firms took
     // 17.0 minutes far apart in place of 36.2. That has not been measured with the present solver. It is off
     // because it opens the stage at which it stopped, which depends on the books. Turn it on if the members accept
-    // that for a shorter night. See `journal/until-balanced.md` and `docs/performance.md`.
+    // that for a shorter night. See `journal/guarantees/until-balanced.md` and `docs/performance.md`.
     /// Once the night is settled, which an ordinary one is early. Servers learn how long that took.
     UntilBalanced,
 }

@@ -38,12 +38,12 @@ struct Args {
     lanes: Option<usize>,
     // Off by default, since these sizes sent 14% more bytes between near servers for no gain. Far apart they gained
     // about 3% of a pass. Turn it on for round trips of 8 ms or more, as real committees do by a vote. See
-    // `journal/layers.md`.
+    // `journal/links/layers.md`.
     /// Use the sizes of a committee whose members are far apart.
     #[arg(long)]
     far_apart: bool,
     // Off by default, since flights take a sixth to a third more processor time, and lose at full size. They took a
-    // tenth off a pilot's steps at 30 ms and 100 Mbit/s, where this is 1,500,000. See `journal/flights.md`.
+    // tenth off a pilot's steps at 30 ms and 100 Mbit/s, where this is 1,500,000. See `journal/trips/flights.md`.
     /// Send gates in flights, planned for links that carry so many bits during a trip.
     #[arg(long, default_value_t = 0)]
     trip_bits: usize,

@@ -24,7 +24,7 @@ const TRIPS_OF_A_SET_UP: u64 = 80;
 const TRIPS_AFTER_A_STEP: u64 = 2;
 
 /// How long an interval should last after a checkpoint that sealed so many bytes on each machine. It ends with the first
-/// step after that. See `journal/paying-for-checkpoints.md`.
+/// step after that. See `journal/checkpoints/paying-for-checkpoints.md`.
 ///
 /// A failure loses the interval, and the night's reserve pays for that. So it stakes at most half of what is left there:
 /// intervals shrink with each failure and in a committee that lags, and grow again as quick work refills the reserve.

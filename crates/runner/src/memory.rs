@@ -11,7 +11,7 @@ const LANE_BYTES_A_SLOT: u64 = 1300;
 const MOST_LANE_BYTES: u64 = 2700 << 20;
 /// So much of a slot's bytes stays with the server, however many workers it has: it deals the input out.
 const UNDIVIDED_BYTES_A_SLOT: u64 = 120;
-/// Each shard has threads, buffers and all public data of its own. See `journal/shards-that-fit.md`.
+/// Each shard has threads, buffers and all public data of its own. See `journal/shards/shards-that-fit.md`.
 const BYTES_OF_A_FURTHER_SHARD: u64 = 220 << 20;
 const PUBLIC_BYTES_A_SLOT: u64 = 40;
 /// A run that adds less is not what a server dies of, unless its limit is known to be too low.
@@ -33,7 +33,7 @@ impl MemoryNeed {
     }
 
     /// Fails if there is no hope, so that the run kills no server. The forecast is generous, but half of what it adds to an
-    /// idle server is less than any run has used. See `journal/runs-that-cannot-fit.md`.
+    /// idle server is less than any run has used. See `journal/checkpoints/runs-that-cannot-fit.md`.
     pub fn refuse_the_hopeless(self) -> io::Result<()> {
         let least_bytes = self.bytes.saturating_sub(BYTES_OF_AN_IDLE_SERVER) / 2;
         if self.limit_bytes.is_none_or(|limit| least_bytes <= limit) {

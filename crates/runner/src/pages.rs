@@ -49,7 +49,7 @@ impl Pages {
 }
 
 /// How much memory a member may keep from one step to the next: a little more than the descent has needed. Keeping all
-/// would raise the peak by gigabytes. See `journal/between-the-layers.md`.
+/// would raise the peak by gigabytes. See `journal/links/between-the-layers.md`.
 #[derive(Default)]
 pub(crate) struct Allowance(Option<u64>);
 

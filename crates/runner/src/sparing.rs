@@ -1,4 +1,4 @@
-//! Which members are so slow to answer that the circuit had better not wait for them. See `journal/sparing-a-slow-member.md`.
+//! Which members are so slow to answer that the circuit had better not wait for them. See `journal/trips/sparing-a-slow-member.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Whether the disk will last another day. `journal/a-day-of-disk.md` has the reasons for the figures.
+//! Whether the disk will last another day. `journal/saving/a-day-of-disk.md` has the reasons for the figures.
 
 use std::path::Path;
 

@@ -3,7 +3,7 @@
 //! A component whose solve ends below the floor takes that instead. Colluders who trade with honest firms could force
 //! this: if they owe each other giant sums both ways, the solver's least error on those outweighs all honest circles. So
 //! where the lead over the floor is in doubt before the last cycle of sweeps, the large pairs are netted for certain, and
-//! that cycle works on the rest. `journal/the-floor.md` has the alternatives.
+//! that cycle works on the rest. `journal/guarantees/the-floor.md` has the alternatives.
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine};
@@ -14,7 +14,7 @@ use crate::components::{self, Negative};
 /// The balancing seldom gives up more than 2 to this power times the imbalance that it removes.
 const MARGIN_BITS: usize = 10;
 /// A pair is large if each firm owes the other 2 to this power cents. Errors on smaller ones seldom add up to the lead
-/// of honest firms, and those would lose by having them netted. See `journal/bug-near-ties-forced-the-floor.md`.
+/// of honest firms, and those would lose by having them netted. See `journal/bugs/near-ties-forced-the-floor.md`.
 const LARGE_BITS: usize = 22;
 
 /// The part of the `floor` that the balancing of a `rough` flow with this `surplus` must keep. It is a valid flow.

@@ -117,15 +117,15 @@ pub struct Send {
     booked_through: Option<u64>,
     // Off by default, since an old export brings back invoices that have been paid. It saves exporting again, a gain
     // that has no measure. Turn it on for one sending, if the file's time is wrong. See
-    // `journal/a-book-without-a-list.md`.
+    // `journal/offers/a-book-without-a-list.md`.
     /// The files are up to date, whatever their dates say, and although an earlier export showed less as open. They
     /// then count from now.
     #[arg(long)]
     as_stated: bool,
     // Off by default, since an invoice that cannot be read then counts as paid. It keeps one bad row
     // from holding up the rest, a gain that was not measured. Turn it on if the errors have been read and cannot be
-    // mended before the cutoff. See `journal/matching-and-importing.md` and
-    // `journal/bug-a-bad-file-costs-a-pay-day.md`.
+    // mended before the cutoff. See `journal/reading-files/matching-and-importing.md` and
+    // `journal/bugs/a-bad-file-costs-a-pay-day.md`.
     /// Send what could be read, even if some rows or files could not.
     #[arg(long)]
     despite_errors: bool,

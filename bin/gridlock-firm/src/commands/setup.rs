@@ -318,7 +318,7 @@ fn warn_if_mistyped(id: &str, out: &Output) {
 #[derive(clap::Args)]
 pub struct Hide {
     // Both are off by default, since every run pays for padding. `Padding` says what each gains and when to turn it
-    // on. See `journal/join.md` and `journal/bug-shape-shows-the-size-of-a-book.md`.
+    // on. See `journal/join/join.md` and `journal/bugs/shape-shows-the-size-of-a-book.md`.
     /// Appear to have at least this many payables, and as many receivables.
     #[arg(long, value_name = "N")]
     at_least: Option<u32>,

@@ -1,4 +1,4 @@
-//! Odd histories in which every file and every word is true. `journal/check-of-the-rule.md` has the others that were tried.
+//! Odd histories in which every file and every word is true. `journal/checks/check-of-the-rule.md` has the others that were tried.
 
 use gridlock_client::{Firm, rules::Which};
 use serde_json::Value;

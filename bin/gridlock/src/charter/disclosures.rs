@@ -15,7 +15,7 @@ const REASONS: &str = "With reasons, a firm learns whether a partner who consent
 #[derive(clap::Args, Default)]
 pub struct Disclosures {
     // Off by default, since an auditor learns totals and costs gates. `Terms::auditor` says what it gains and when
-    // to turn it on. See `journal/the-auditors-bound.md`.
+    // to turn it on. See `journal/guarantees/the-auditors-bound.md`.
     /// The public key of an auditor, who learns each night's total of debt cleared, and a bound on it.
     #[arg(long, value_name = "KEY")]
     auditor: Option<PublicKey>,
@@ -23,7 +23,7 @@ pub struct Disclosures {
     #[arg(long, conflicts_with = "auditor")]
     no_auditor: bool,
     // Off by default, since it tells firms more than their setoffs. `Terms::gives_reasons` says what it gains and
-    // when to turn it on. See `journal/reasons.md`.
+    // when to turn it on. See `journal/offers/reasons.md`.
     /// Let a firm learn why an invoice did not take part, if the other firm consents.
     #[arg(long)]
     gives_reasons: bool,

@@ -38,7 +38,7 @@ pub struct Assemble {
     #[arg(long, value_name = "HH:MM")]
     nightly: Option<Time>,
     // Here and at a month end, the other modes are off by default, since they open bits that depend on the books.
-    // `ScheduleMode` says what each gains and when to turn it on. See `journal/choosing-and-capping-a-mode.md`.
+    // `ScheduleMode` says what each gains and when to turn it on. See `journal/guarantees/choosing-and-capping-a-mode.md`.
     /// When a nightly run stops: `fixed` (the default) opens nothing. `until-balanced` and `until-optimal`
     /// open how hard the night was.
     #[arg(long, value_name = "MODE", value_parser = mode)]

@@ -42,7 +42,7 @@ pub struct Args {
     #[arg(long)]
     dir: Option<PathBuf>,
     // One by default, since on one computer more only share its cores. They gain what `docs/shards.md` says where each
-    // has cores and a link of its own. Give more to try workers out. See `journal/shards.md`.
+    // has cores and a link of its own. Give more to try workers out. See `journal/shards/shards.md`.
     /// Make each operator so many processes: its server, and workers from 1 on.
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
     machines: u16,

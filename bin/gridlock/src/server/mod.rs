@@ -20,7 +20,7 @@ use last_words::{exit_when_stdin_closes, log_fatal_signals};
 
 // More detail is off by default, since it would bury what matters, and the library's warnings are bounded only by
 // the rate of messages. It gains a trace of what the server does, which was not measured. Turn it on with
-// `GRIDLOCK_LOG` while looking for a fault. It has no journal entry of its own: `journal/the-log.md` describes the
+// `GRIDLOCK_LOG` while looking for a fault. It has no journal entry of its own: `journal/log/the-log.md` describes the
 // library.
 /// The consensus library warns of every view that a dead server misses.
 const DEFAULT_LOG: &str = "warn,gridlock=info,commonware=error";
@@ -58,7 +58,7 @@ enum Command {
         dir: PathBuf,
         // Off by default, since a service has no stdin and would exit at once. The demo and the tests turn it on,
         // so that they leave no server behind. There is no gain to measure, and no journal entry of its own:
-        // `journal/demo.md` describes the demo.
+        // `journal/testing/demo.md` describes the demo.
         /// Exit when stdin closes, so that no server outlives the program that started it.
         #[arg(long, hide = true)]
         exit_with_stdin: bool,
@@ -72,7 +72,7 @@ enum Command {
         /// Where to listen. By default, at `listen_runs` in that directory's server.toml, or else at 0.0.0.0:7402.
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
-        // Off by default, and turned on by the demo and the tests, as for `run`. See `journal/demo.md`.
+        // Off by default, and turned on by the demo and the tests, as for `run`. See `journal/testing/demo.md`.
         /// Exit when stdin closes.
         #[arg(long, hide = true)]
         exit_with_stdin: bool,
@@ -85,7 +85,7 @@ enum Command {
         // Off by default. It gains the fifth voter, without which nobody can be readmitted once three disks are
         // lost: the log goes on where it would stand for good. No time was measured. It is off because the server
         // may contradict votes that it has forgotten, and so counts as one of the two faulty. Turn it on only in
-        // that case, at one server. See `journal/amnesia.md`.
+        // that case, at one server. See `journal/log/amnesia.md`.
         /// Vote without waiting to be readmitted. Only for ONE server, when three have lost their disks:
         /// read docs/replace-a-dead-disk.md first.
         #[arg(long)]

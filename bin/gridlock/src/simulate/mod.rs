@@ -54,7 +54,7 @@ pub struct Args {
     rate: Option<f64>,
     // Off by default, since one machine then pays for every firm's handshakes and sockets. It gains a load like the
     // real one, and what it adds was not measured by itself. Turn it on to measure the rush before a cutoff. See
-    // `journal/the-log.md`.
+    // `journal/log/the-log.md`.
     /// Give each firm its own seven connections, as real firms have.
     #[arg(long)]
     own_connections: bool,
@@ -63,12 +63,12 @@ pub struct Args {
     at_once: std::num::NonZeroUsize,
     // Off by default, since real firms send a backup. It saves traffic and disk: at `0676f64`, 398,955 books
     // without it took 69 s and 1.5 GB a server. The saving itself was not measured. Turn it on to fit a full-size
-    // economy on one machine. See `journal/the-log.md`.
+    // economy on one machine. See `journal/log/the-log.md`.
     /// Leave out the encrypted backup, in which a real firm stores names and dates.
     #[arg(long)]
     no_backup: bool,
     // Off by default, so that a run equals `rehearse` without flags. It gains the shapes, and so the cost, of real
-    // firms' books. Turn it on to time a night. See `journal/the-last-nights.md`.
+    // firms' books. Turn it on to time a night. See `journal/measurements/the-last-nights.md`.
     /// Pad books as firms' own programs do. See the same flag of `rehearse`.
     #[arg(long, value_name = "N", default_value_t = 0)]
     usual_slots: u32,

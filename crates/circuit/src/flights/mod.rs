@@ -4,7 +4,7 @@
 //! on their way at once. The program is played on a model of one member's link: whenever that is free, the gates with the
 //! longest chain behind them leave (Hu, 1961). Those that can spare a trip go through kings, which halves their bytes.
 //!
-//! Only the order is kept, so no lane looks at a clock. `journal/flights.md` has the trials behind the constants.
+//! Only the order is kept, so no lane looks at a clock. `journal/trips/flights.md` has the trials behind the constants.
 
 mod chains;
 

@@ -1,4 +1,4 @@
-//! Long bands whose debts are far larger than what can circulate through them. `journal/attacks-on-the-interior-point-solver.md`
+//! Long bands whose debts are far larger than what can circulate through them. `journal/checks/attacks-on-the-interior-point-solver.md`
 //! says how they were found.
 
 use fastrand::Rng;

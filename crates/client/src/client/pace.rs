@@ -8,7 +8,7 @@ use std::{
 use gridlock_net::runtime::Instant;
 
 /// About three times what a slot of the book takes, and a little more than one takes that a statement has set off.
-/// `journal/bug-notify-command-stopped-watch.md` has the measurements.
+/// `journal/bugs/notify-command-stopped-watch.md` has the measurements.
 const TIME_A_SLOT: Duration = Duration::from_micros(40);
 const TIME_A_SLOT_OF_A_STATEMENT: Duration = Duration::from_micros(1);
 const LONGEST_ALLOWANCE: Duration = Duration::from_secs(2);

@@ -1,6 +1,6 @@
 //! Paying bills: it takes them out for good, waits for every closed run, and says what is left of each.
 //!
-//! What servers see of it follows from which runs have closed, and never from the bills. `journal/paying.md` has the argument.
+//! What servers see of it follows from which runs have closed, and never from the bills. `journal/offers/paying.md` has the argument.
 
 use std::time::Duration;
 

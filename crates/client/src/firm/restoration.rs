@@ -1,5 +1,5 @@
 //! Going on after the operators have restored the cooperative from a backup. The servers then have the books of the
-//! published runs up to a gap, and none of those stands. `journal/backups-without-seeds.md` has the argument.
+//! published runs up to a gap, and none of those stands. `journal/sealing/backups-without-seeds.md` has the argument.
 
 use gridlock_protocol::{Account, Gap, RunId};
 

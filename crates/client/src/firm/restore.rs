@@ -1,6 +1,6 @@
 //! Noticing that the servers were put back from old copies, and going on once a person has read that.
 //!
-//! Two liars cannot bring it about, whoever lags beside them. `journal/a-restore-of-all-servers.md` has the argument.
+//! Two liars cannot bring it about, whoever lags beside them. `journal/sealing/a-restore-of-all-servers.md` has the argument.
 
 use std::collections::BTreeMap;
 

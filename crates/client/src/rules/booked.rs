@@ -2,7 +2,7 @@
 //!
 //! No single amount tells, since a payment looks like a booked setoff and a raise like an unbooked one. But statements
 //! are booked whole and in order, so all lines of a statement together can speak for a run or against it.
-//! `journal/what-is-booked.md` has the figures.
+//! `journal/offers/what-is-booked.md` has the figures.
 
 use std::{
     cmp::Ordering,

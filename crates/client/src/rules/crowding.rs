@@ -1,5 +1,5 @@
 //! Marks and stops take no room in a book's shape, so they have only what its backup leaves. When that is too
-//! little they get coarser, step by step. No step for a mark raises an offer. `journal/marks-outside-the-shape.md` has the argument.
+//! little they get coarser, step by step. No step for a mark raises an offer. `journal/offers/marks-outside-the-shape.md` has the argument.
 
 use gridlock_book::Day;
 

@@ -23,7 +23,7 @@
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
 //!
 //! The firm's whole state, its [`Sheet`], is in its newest book. The other modules keep that within the book's room, and
-//! through a new key. `journal/a-guess-may-only-stop-an-offer.md` and `journal/a-book-without-a-list.md` have the reasons.
+//! through a new key. `journal/offers/a-guess-may-only-stop-an-offer.md` and `journal/offers/a-book-without-a-list.md` have the reasons.
 
 mod afresh;
 mod apply;

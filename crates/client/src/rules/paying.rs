@@ -1,7 +1,7 @@
 //! Bills that are about to be paid: they are taken out for good, and what is left of each is written down once.
 //!
 //! A *figure* is an amount less the setoffs that it does not show. Nothing is guessed: where that is not known to the
-//! cent, there is no figure. `journal/paying.md` has the reasons.
+//! cent, there is no figure. `journal/offers/paying.md` has the reasons.
 
 use std::{
     cmp::Reverse,

@@ -1,7 +1,7 @@
 //! Payment runs: sets of bills whose figures go to the bank in one file. No amount is in two.
 //!
 //! A run is *made* by the first book in which no bill of its request waits for anything. From then on that request gets
-//! the same transfers or none. `journal/a-payment-run.md` has the reasons.
+//! the same transfers or none. `journal/offers/a-payment-run.md` has the reasons.
 
 use std::collections::{HashMap, HashSet};
 

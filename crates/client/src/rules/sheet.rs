@@ -90,7 +90,7 @@ pub struct Sheet {
     pub choices: Choices,
     // Off by default, since it costs setoffs: in a model over months, 26.8% of all debt was set off with 14 days, and
     // 28.7% without. Turn it on if the firm wants its customers' cash before it settles its own bills. See
-    // `journal/an-office.md`. It is no part of `Choices`, whose bytes earlier releases have stored.
+    // `journal/firms-programs/an-office.md`. It is no part of `Choices`, whose bytes earlier releases have stored.
     /// A bill takes part only once it is due within so many days.
     pub due_within_days: Option<u16>,
     /// See [`Padding`].

@@ -5,7 +5,7 @@
 //! circle that other firms could close. [`Fault`] lists what must never happen.
 //!
 //! Histories come from fixed seeds. `GRIDLOCK_HISTORIES=1000000` searches longer. A fault is printed with a short history
-//! that shows it. `journal/searching-a-firms-rules.md` says what the oracles excuse.
+//! that shows it. `journal/checks/searching-a-firms-rules.md` says what the oracles excuse.
 
 mod accounts;
 mod first_release;

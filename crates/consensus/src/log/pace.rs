@@ -1,7 +1,7 @@
 //! How long a leader waits before it proposes.
 //!
 //! A view costs the seven servers some 300 messages and 90 syncs, whatever its block holds. So an idle log makes
-//! few, and a busy one lets entries gather. `journal/a-cheaper-log.md` has the measurements.
+//! few, and a busy one lets entries gather. `journal/log/a-cheaper-log.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};

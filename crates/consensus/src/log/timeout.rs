@@ -2,7 +2,7 @@
 //!
 //! It follows from what this server measures of the disks and links, so it is short where they are quick and grows as
 //! soon as they slow down. Exponential backoff covers what that misses. Nothing that only two servers do or suffer
-//! lengthens it, since they may be lying. `journal/the-pacemaker.md` has the argument.
+//! lengthens it, since they may be lying. `journal/log/the-pacemaker.md` has the argument.
 
 use std::time::{Duration, SystemTime};
 

@@ -36,7 +36,7 @@ const LONG: Itinerary = Itinerary {
     heirs: [[4, 3, 1, 2, 0, 4, 1, 2, 3], [4, 1, 3, 1, 2, 4, 2, 1, 0]],
 };
 
-/// Three trips, which is the fewest. Among all such it loads the links most evenly: see `journal/passes-of-three-trips.md`.
+/// Three trips, which is the fewest. Among all such it loads the links most evenly: see `journal/exchanges/passes-of-three-trips.md`.
 const SHORT: Itinerary = Itinerary {
     holders: [
         [1, 0, 2],

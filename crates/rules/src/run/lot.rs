@@ -1,6 +1,6 @@
 //! An order of the committees that no two servers can choose, so that the honest five do not always come last.
 //!
-//! It follows from the solver's coins, which the books fix and every committee opens. `journal/committees-by-lot.md` has
+//! It follows from the solver's coins, which the books fix and every committee opens. `journal/committees/committees-by-lot.md` has
 //! the argument.
 
 use std::collections::BTreeMap;

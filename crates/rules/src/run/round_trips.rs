@@ -1,7 +1,7 @@
 //! Which committees have a slower link than need be. A layer waits for the slowest of a committee's ten.
 //!
 //! Each server reports its own six links, and a link counts as the longer of its two ends' reports. So a liar can make no
-//! link between honest servers seem slow, and none to an honest server seem quick. `journal/the-slowest-link.md` has the
+//! link between honest servers seem slow, and none to an honest server seem quick. `journal/committees/the-slowest-link.md` has the
 //! argument.
 
 use std::collections::BTreeMap;

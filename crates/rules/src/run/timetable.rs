@@ -22,7 +22,7 @@ const FIRST_SMALL_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 25_00
 /// And its committee is aborted only if it takes this many times longer still. Short of that it hands over.
 const FIRST_SMALL_NIGHT_PATIENCE: f64 = 2.5;
 /// A small first night is also held to so many times the sum of its floors. A large one may well take longer than that:
-/// see `journal/no-pace-without-the-honest-five.md`.
+/// see `journal/committees/no-pace-without-the-honest-five.md`.
 const PACE_OVER_FLOORS: f64 = 1.5;
 /// Floods keep processors busy too, so their time counts only as far as the circuit could need it. These are about ten
 /// times what eight cores take. The last is for steps that send nothing, in proportion to the whole run.

@@ -1,4 +1,4 @@
-//! The first state of a cooperative that is brought back from a backup. `journal/backups-without-seeds.md` has the argument.
+//! The first state of a cooperative that is brought back from a backup. `journal/sealing/backups-without-seeds.md` has the argument.
 
 use gridlock_protocol::{Charter, RunId, ServerId};
 

@@ -1,4 +1,4 @@
-//! The thread that verifies and seals checkpoints while the circuit goes on. See `journal/background-checks.md`.
+//! The thread that verifies and seals checkpoints while the circuit goes on. See `journal/checkpoints/background-checks.md`.
 
 use std::{
     collections::BTreeSet,

@@ -2,7 +2,7 @@
 //!
 //! BBR paces a connection at the rate that it has had, which is a quarter of a member's link, so a burst to one peer crawls.
 //! CUBIC sends it at once. But CUBIC takes every lost packet for congestion, and one in a thousand halves a run's speed.
-//! So a connection has BBR while it loses packets, and otherwise CUBIC. See `journal/flights.md`.
+//! So a connection has BBR while it loses packets, and otherwise CUBIC. See `journal/trips/flights.md`.
 
 use std::net::TcpStream;
 use std::time::{Duration, Instant};

@@ -1,5 +1,5 @@
 //! How many shards a committee should have, given what each server can hold. It is pure, and so the same for the
-//! forecast and for an attempt. `journal/shards-that-fit.md` has the argument.
+//! forecast and for an attempt. `journal/shards/shards-that-fit.md` has the argument.
 
 use std::collections::BTreeMap;
 

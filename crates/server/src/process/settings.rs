@@ -20,7 +20,7 @@ pub struct Settings {
     pub listen_runs: Option<String>,
     // It has no default, since whoever calls from this address is believed about who it forwards. It keeps one flood
     // through the web server from holding up all other browsers. A test shows that, but the gain was not measured.
-    // A charter with `web.urls` demands it. See `journal/bug-flood-through-the-proxy.md`.
+    // A charter with `web.urls` demands it. See `journal/bugs/flood-through-the-proxy.md`.
     /// The address from which the operator's web server forwards browsers' calls. It must set `X-Forwarded-For`.
     pub proxy: Option<IpAddr>,
     /// Where to serve the status page, the metrics and the health check, over plain HTTP. The port has no password and
@@ -28,23 +28,23 @@ pub struct Settings {
     pub monitor: Option<SocketAddr>,
     // Off by default, since seeds that are swapped out outlive their erasure. It lets the server start on a machine
     // that swaps, which has no measure. Turn it on if the swap device gets a fresh random key at each boot. See
-    // `journal/safer-defaults.md`.
+    // `journal/charter/safer-defaults.md`.
     /// Whether to run although the server's memory can be swapped out.
     pub allow_swap: Option<bool>,
     /// How many threads compute. By default, one for each core.
     pub threads: Option<usize>,
     // Off by default, since shorter intervals cost traffic and longer ones lose more at a crash. It gives a run of a few
-    // firms many checkpoints, a gain that has no measure. Turn it on only in tests. See `journal/checkpoints.md`.
+    // firms many checkpoints, a gain that has no measure. Turn it on only in tests. See `journal/checkpoints/checkpoints.md`.
     /// The time between a run's checkpoints that this server would like.
     pub segment_ms: Option<u64>,
     // Off by default, since each worker is one more machine that holds the server's key. Four machines need about half
     // the memory each, and `docs/shards.md` has their speed. Turn it on if a night does not fit in one machine, or
-    // waits for its link. See `journal/shards.md`.
+    // waits for its link. See `journal/shards/shards.md`.
     /// The operator's other machines, each as the `HOST:PORT` at which all operators reach its `gridlock server work`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<String>,
     // None by default, since a liar can have this machine begin handshakes with any port in them. It lets a cooperative
-    // run on a private network, a gain that has no measure. See `journal/bug-a-liar-chooses-what-servers-call.md`.
+    // run on a private network, a gain that has no measure. See `journal/bugs/a-liar-chooses-what-servers-call.md`.
     /// The private networks, such as `10.8.0.0/16`, in which this machine may call other operators.
     #[serde(skip_serializing_if = "PrivateNetworks::is_unset")]
     pub private_networks: PrivateNetworks,

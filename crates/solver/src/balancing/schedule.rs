@@ -1,4 +1,4 @@
-//! How long the balancing runs. `journal/balancing.md` says how the counts were found.
+//! How long the balancing runs. `journal/settlement/balancing.md` says how the counts were found.
 
 use super::splitting::rows_by_round;
 use crate::schedule::Census;

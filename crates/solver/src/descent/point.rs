@@ -107,7 +107,7 @@ impl Point {
     ///
     /// Along a one-way net every account gains until the prices slope from end to end, which can take ten steps. Flows that
     /// grow meanwhile fill the net, and never drain. Halving all of them keeps both their balance and their proportions, so
-    /// the slope forms as fast. See `journal/flows-that-wait-for-their-prices.md`.
+    /// the slope forms as fast. See `journal/interior-point/flows-that-wait-for-their-prices.md`.
     pub fn held(self, hold: Hold, races: &Bits) -> Self {
         let is_large = !self.unit.is_below(&Int::constant(races.span(), hold.unit.into()));
         let is_held = races & is_large & !&self.is_full;

@@ -67,7 +67,7 @@ pub(super) fn seniority(
 /// its root's `least`. Its root's link in the old forest is such an account, so if none waits, no old tree stays in pieces.
 ///
 /// Waiting is what lets a long path turn round. The pieces below a very weak link first gather again, and then they leave by the
-/// rival together. `journal/a-hesitant-mend.md` compares this with Borůvka's own rounds.
+/// rival together. `journal/interior-point/a-hesitant-mend.md` compares this with Borůvka's own rounds.
 pub(super) fn join_seniors<'a>(
     machine: &mut Machine,
     pieces: &Forest<'a>,

@@ -32,7 +32,7 @@ use super::reports::Reports;
 use crate::halt::Halted;
 
 /// Five reports include three honest ones even with two liars. But two peers may be dead, so after four
-/// the fifth gets only this long. No rule can do better: see `journal/amnesia.md`.
+/// the fifth gets only this long. No rule can do better: see `journal/log/amnesia.md`.
 const FIFTH_REPORT_GRACE: Duration = Duration::from_secs(3);
 const SIXTH_REPORT_GRACE: Duration = Duration::from_millis(300);
 

@@ -1,7 +1,7 @@
 //! Who leads a view: each server in turn, whatever it has done.
 //!
 //! Liars can make an honest leader look slow, so any rule that takes a slow leader's turns away lets them take the
-//! log over (`journal/bug-two-liars-take-over-the-log.md`).
+//! log over (`journal/bugs/two-liars-take-over-the-log.md`).
 
 use std::sync::Arc;
 

@@ -12,7 +12,7 @@ pub struct Setting {
     /// Of one interval.
     pub work: Work,
     pub trips_a_layer: f64,
-    /// What work takes on average, over its nominal time. These are from the nights of `journal/nominal-time.md`.
+    /// What work takes on average, over its nominal time. These are from the nights of `journal/committees/nominal-time.md`.
     pub pace: f64,
     pub intervals: u32,
     /// A committee's set-up, as a multiple of that work.
@@ -49,7 +49,7 @@ pub const FAR: Setting = Setting {
     log_s: 0.25,
     unevenness: 0.0,
 };
-/// Those two are what the rules were designed for. This is the night of `journal/why-liars-halved-the-pace.md`.
+/// Those two are what the rules were designed for. This is the night of `journal/committees/why-liars-halved-the-pace.md`.
 pub const MEASURED: Setting = Setting {
     links: LinkSpeed { kilobytes_a_second: 350_000, round_trip_us: 2500 },
     work: Work { bytes: 486_000_000, layers: 162, processor_ms: 1440 },
@@ -62,7 +62,7 @@ pub const MEASURED: Setting = Setting {
     unevenness: 0.15,
 };
 
-/// 2,000 firms between cities, in 13 minutes. This and the next are from `journal/no-pace-without-the-honest-five.md`.
+/// 2,000 firms between cities, in 13 minutes. This and the next are from `journal/committees/no-pace-without-the-honest-five.md`.
 pub const FAR_PILOT: Setting = Setting {
     links: LinkSpeed { kilobytes_a_second: 12_500, round_trip_us: 30_800 },
     work: Work { bytes: 9_500_000, layers: 100, processor_ms: 100 },

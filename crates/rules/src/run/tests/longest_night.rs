@@ -98,7 +98,7 @@ fn two_liars_add_a_quarter_at_most_to_the_night_that_was_measured() {
     assert!(added <= 25.0, "known bug: liars add more to the night that was measured");
 }
 
-/// See `journal/bug-a-first-night-has-no-pace.md`.
+/// See `journal/bugs/a-first-night-has-no-pace.md`.
 #[test]
 #[should_panic(expected = "known bug: liars add more to a first night")]
 fn two_liars_add_a_quarter_at_most_to_a_first_night() {

@@ -150,7 +150,7 @@ fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_lin
     assert!(forecast_s(NIGHT, FAR) > 1.5 * near_s);
 }
 
-/// These are real nights on eight cores each, from `journal/measurements.md` and `journal/the-last-nights.md`.
+/// These are real nights on eight cores each, from `journal/measurements/measurements.md` and `journal/measurements/the-last-nights.md`.
 /// The layers are approximate, and took one and a half trips each.
 #[test]
 fn a_first_forecast_is_within_a_fifth_of_measured_nights() {

@@ -1,5 +1,5 @@
 //! Backups without seeds, and bringing a cooperative back from one. `docs/back-up-and-restore.md` is the guide, and
-//! `journal/backups-without-seeds.md` has the argument.
+//! `journal/sealing/backups-without-seeds.md` has the argument.
 
 mod books;
 mod error;

@@ -2,7 +2,7 @@
 //!
 //! Arcs cancel only once they have moved up to so few firms that many join the same two. Among hubs and neighbours they do
 //! so from the start. The slowest is a *tangle*, in which firms owe each other at random. Long books are no sign of hubs,
-//! since colluders can supply them. So the table has room for a tangle of all firms. `journal/mirrored-lines.md` has the
+//! since colluders can supply them. So the table has room for a tangle of all firms. `journal/settlement/mirrored-lines.md` has the
 //! measurements behind the constants.
 
 /// So many rows cost less than their layers.

@@ -56,7 +56,7 @@ pub struct Tuning {
     pub steps_on_first_tree: usize,
     /// A mend goes by the weights that are foreseen so many iterations before its step, and shares their layers. That saves
     /// trips, but the tree is worse, which takes more gates to make up for. With 0 it waits for the true weights.
-    /// See `journal/a-hesitant-mend.md`.
+    /// See `journal/interior-point/a-hesitant-mend.md`.
     pub foresight: usize,
     /// In so many last iterations of a step, no subtree's step doubles.
     pub calm_iterations: usize,
@@ -68,7 +68,7 @@ pub struct Tuning {
     pub margin: Curve,
     pub barrier: FineCurve,
     /// A circle that gains little for its length moves only by that gain over this floor. So it falls until the
-    /// longest circles move, and then rises again to calm the flows. See `journal/bug-near-ties-forced-the-floor.md`.
+    /// longest circles move, and then rises again to calm the flows. See `journal/bugs/near-ties-forced-the-floor.md`.
     pub least_slack: FinestCurve,
     pub keep: FineCurve,
     pub growth: FineCurve,
@@ -76,7 +76,7 @@ pub struct Tuning {
     pub scale_over: Curve,
     pub slack_fall: FineCurve,
     /// Whether there is a `doubt`. It costs about 1% of the gates, and gains nothing where every step is solved well.
-    /// See `journal/a-calmer-descent.md`.
+    /// See `journal/interior-point/a-calmer-descent.md`.
     pub doubts: bool,
     pub doubt: Curve,
     pub inward: Curve,

@@ -62,14 +62,14 @@ fn print_costs(firms: usize, lanes: usize, first_rounds: usize) {
 }
 
 #[test]
-#[ignore = "prints the costs in journal/the-spanning-tree.md"]
+#[ignore = "prints the costs in journal/interior-point/the-spanning-tree.md"]
 fn costs_of_small_nights() {
     print_costs(100, 1, 5);
     print_costs(2_000, 1, 7);
 }
 
 #[test]
-#[ignore = "prints the costs in journal/the-spanning-tree.md, in some minutes"]
+#[ignore = "prints the costs in journal/interior-point/the-spanning-tree.md, in some minutes"]
 fn costs_at_full_size() {
     print_costs(400_000, 20, 9);
 }

@@ -1,566 +1,0 @@
-# Bugs
-
-One page for each bug found since `07b5525`: how it showed, its cause, its fix and its test. A note in brackets is the state at which the page ends. [The known issues](../docs/known-issues.md) say what is open today.
-
-## Servers
-
-### Cutoffs
-
-- [A rescheduling that was signed late back-dated a run](bug-a-late-rescheduling-back-dated-a-run.md)
-- [A request to close a run was confirmed although the run had closed in another mode](bug-a-late-close-was-confirmed.md)
-- [A cutoff was skipped after cutoffs were amended away and back](bug-a-cutoff-was-skipped-after-amendments.md)
-- [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
-- [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
-- [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
-
-### Seeds and refreshes
-
-- [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
-- [A server that missed a refresh completes the old seeds](bug-a-server-that-missed-a-refresh.md) (open)
-- [A book that is saved during a refresh keeps its seeds](bug-books-saved-during-a-refresh.md) (partly open)
-- [Servers said that old seeds were erased while they held them](bug-erased-too-soon.md)
-- [A failed read left old seeds on the disk](bug-a-failed-read-left-seeds-behind.md)
-- [A power cut could lose a file of seeds that was being replaced](bug-seeds-erased-before-their-replacement.md)
-- [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
-- [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
-- [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
-- [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
-- [A lost book stopped every refresh, even after it was replaced](bug-a-lost-book-stopped-every-refresh.md)
-
-### The log
-
-- [Two liars take over the log](bug-two-liars-take-over-the-log.md)
-- [A server says that it serves while its votes do not get out](bug-serving-without-voting.md)
-- [Honest servers are muted and named as liars when an operator is replaced](bug-honest-peers-muted-across-epochs.md)
-- [One failed listing of the journal of votes stalls a log of five](bug-unlisted-journal-stalls-the-log.md)
-- [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
-- [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
-- [Snapshots piled up in memory before a slow disk](bug-snapshots-pile-up.md)
-- [A server that is far behind may find no snapshot, and fill its disk meanwhile](bug-no-snapshot-that-three-list.md)
-- [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md)
-- [The library's resolver spun once a view had timed out](bug-the-resolver-spun.md)
-- [A sending times out when all disks suddenly become slow](bug-suddenly-slow-disks-fail-a-sending.md)
-- [Two censors can keep the log's timeouts too short for honest leaders](bug-censors-keep-timeouts-short.md)
-- [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
-- [A voter that was far behind kept every block](bug-a-voter-kept-every-block.md)
-- [The log's timeouts grew while it was votes that were missing](bug-timeouts-grew-while-votes-were-missing.md)
-
-### Disks and recovery
-
-- [A book that does not fit in memory keeps a server down](bug-a-large-book-is-copied-whole.md)
-- [A server that had moved could not start on a new disk](bug-a-moved-server-could-not-recover.md)
-- [`server recover` left a new disk to root](bug-recover-left-the-disk-to-root.md)
-- [`server recover` failed if only root could reach the program](bug-recover-could-not-reach-its-program.md)
-- [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)
-- [One flipped bit stopped a server at every start](bug-damage-stops-a-server-at-every-start.md)
-- [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
-- [Servers said `serving` without all their books and seeds](bug-serving-too-soon.md)
-- [A server said `serving` without what it had attested to](bug-serving-without-what-it-attested-to.md)
-- [`recover --vote-at-once` was used up without effect](bug-a-waiver-was-used-up.md)
-- [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
-- [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
-- [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
-- [The log's store did not notice that an older journal was lost](bug-a-lost-older-journal.md)
-- [One bad sector stopped a server at every start](bug-a-bad-sector.md)
-- [A disk that failed now and then passed for a bad sector](bug-a-flaky-disk-passed-for-a-bad-sector.md)
-- [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)
-- [A read that failed for a moment erased a published result](bug-a-failed-read-erased-a-result.md)
-- [A bad sector in a checkpoint kept its server out of the run](bug-a-bad-sector-in-a-checkpoint.md)
-- [A run's file that could not be opened was never fetched again](bug-a-file-that-cannot-be-opened.md)
-- [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)
-- [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
-- [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
-- [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
-- [Two stuck disks held up a run, and the status named neither](bug-stuck-disks-were-named-by-nobody.md)
-- [A server exited with 101 when its log file had failed too](bug-a-failed-log-file-changed-the-exit-code.md)
-
-### Charters and operators
-
-- [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)
-- [`charter amend` enacted nothing from a copy with corrected addresses](bug-corrected-addresses-were-not-enacted.md)
-- [Servers could not restart once their program had been replaced](bug-no-restart-after-the-program-was-replaced.md)
-- [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
-- [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
-- [`charter update` failed while the servers restarted](bug-charter-update-during-a-restart.md)
-- [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
-- [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)
-- [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
-- [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md)
-- [A proposal that was made during a restart had lapsed at once](bug-a-proposal-had-lapsed-at-once.md)
-- [A proposal that had lapsed was signed if the servers were slow](bug-a-lapsed-proposal-was-signed-among-slow-servers.md)
-- [A short list of amendments was taken for the whole](bug-a-short-list-of-amendments.md)
-- [Three things that operators were not told](bug-three-things-operators-were-not-told.md)
-- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md)
-- [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
-- [A power cut could empty a charter that had just been updated](bug-an-updated-charter-was-not-synced.md)
-- [A new operator's signature was called false](bug-a-newcomers-signature-was-called-false.md)
-- [`charter update` replaced a symbolic link](bug-charter-update-replaced-a-link.md)
-
-### Quotas and padding
-
-- [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md) (partly open)
-- [A cut quota ended small books for their padding](bug-padding-ended-small-books.md)
-- [A book that a cut in its quota had ended was called expired](bug-an-ended-book-was-called-expired.md)
-- [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)
-- [A rehearsal could not repeat a run on firms' own books](bug-rehearsals-did-not-pad.md)
-- [The default padding took some full-size nights over eight hours](bug-padded-nights-over-eight-hours.md)
-- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
-- [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md) (partly open)
-- [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
-- [A new quota refused a book that was under way as signed by a wrong key](bug-a-new-quota-refused-a-book.md)
-
-### Connections
-
-- [A short call that timed out cut off a long upload](bug-a-short-call-cut-a-long-upload.md)
-- [Saves through one shared client blocked each other after a fault](bug-saves-blocked-a-shared-connection.md)
-- [Large books timed out behind each other on one client](bug-large-books-timed-out-behind-each-other.md)
-- [Small books time out behind each other on one client](bug-small-books-time-out-behind-each-other.md)
-- [A client's timeouts grow with the large books that are waiting](bug-timeouts-grow-with-waiting-books.md)
-- [Connections that had said nothing reached the workers](bug-silent-connections-reached-the-workers.md)
-- [Silent calls to the run port took eight times the stated memory](bug-silent-calls-took-gigabytes.md)
-- [One flood through an operator's web server held up all firms that use a browser](bug-flood-through-the-proxy.md)
-- [A server never reconnects after an outage](bug-no-redial-after-an-outage.md)
-- [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
-
-### Runs
-
-- [Liars add more than a quarter to the first night of a size](bug-a-first-night-has-no-pace.md) (open)
-- [A stand-by's long fetch helps two liars](bug-a-long-fetch-helps-liars.md) (partly open)
-- [Healthy committees fell silent on slow emulated links](bug-silence-on-slow-links.md)
-- [An upgrade from f74d5809 that spans a run can part the states](bug-an-upgrade-across-a-run.md) (open)
-- [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)
-- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
-- [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
-- [A healthy committee was judged by a night with another schedule](bug-judged-by-another-schedule.md)
-- [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
-- [A clock that is set back stops repairs](bug-clock-set-back-stops-repairs.md)
-- [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)
-- [Some nights take over 40 minutes](bug-nights-over-forty-minutes.md) (open)
-- [A failed check could be reported as an honest server's own fault](bug-a-failed-check-became-a-local-fault.md)
-- [A Python loop over `watch` was told of one setoff twice](bug-a-python-loop-was-told-twice.md) (in part)
-
-## Firms
-
-### Stolen keys and notices
-
-- [A thief's book can hide another computer's stricter choices from an old folder](bug-a-thief-hides-stricter-choices.md)
-- [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md) (partly open)
-- [The giver of a notice could change a number's letters](bug-notice-binds-a-number-weakly.md) (partly open)
-- [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md) (open)
-- [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md) (partly open)
-- [A thief could have every later invoice held back, for good](bug-a-thief-had-every-invoice-asked-about.md)
-- [A thief's pay day outlasts the stolen key](bug-a-thiefs-pay-day-outlasts-the-key.md)
-- [A charter from before an amendment misdated a notice](bug-an-old-charter-misdated-a-notice.md)
-- [After a key was replaced, each sending from the old folder took minutes](bug-sendings-took-minutes-after-a-new-key.md)
-- [Outside a firm's folder, a charter of any age was trusted](bug-old-charter-outside-a-firms-folder.md)
-
-### What servers learn
-
-- [The length of a backup told of a book's numbers](bug-backup-length.md)
-- [A server could tell an edit from another sending](bug-a-server-could-tell-an-edit.md)
-- [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (partly open)
-- [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (no leak)
-
-### The page
-
-- [The page undid a withdrawal, or a choice that was made elsewhere](bug-the-page-sent-what-it-had-shown.md)
-- [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
-- [The standalone page could not be built](bug-the-page-did-not-build.md)
-- [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)
-- [Another local page could guess the password, or put back single files](bug-another-local-page.md)
-
-### `watch` and Python
-
-- [`watch` sent a withdrawn invoice again](bug-watch-sent-a-withdrawn-invoice-again.md)
-- [A sending or a takeover raced `watch`](bug-a-sending-raced-watch.md)
-- [A confirmation covered what only `watch` had named](bug-a-confirmation-covered-what-watch-named.md)
-- [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
-- [`watch` failed if the fifth server was slow](bug-watch-failed-on-a-slow-server.md)
-- [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md) (partly open)
-- [`watch` lost a setoff in Python, or a warning when it was killed](bug-watch-lost-events.md)
-- [Python's `watch` said "saved" of files that it had not sent](bug-an-old-saving-was-told-again.md)
-- [Python's `watch` lost what an unread saving had left out](bug-python-lost-what-watch-left-out.md)
-- [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
-- [`watch` still took old files for news, and missed new ones](bug-watch-still-took-old-files-for-news.md)
-- [A bill that was already paid when `watch` first read it came back](bug-a-row-that-was-paid-when-first-read.md)
-- [Another path to the same folder made its old files new](bug-another-path-made-old-files-new.md)
-- [`watch` forgot what it had read](bug-watch-forgot-what-it-had-read.md)
-- [A sending that met `watch` was forgotten](bug-a-sending-that-met-watch-was-forgotten.md)
-- [A file that was away is news, whatever happened meanwhile](bug-a-file-that-was-away-is-news.md)
-- [An earlier export makes good a sending that failed](bug-an-earlier-export-makes-good-a-sending.md)
-- [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
-- [`watch` still revived expired invoices in two cases](bug-watch-still-revived-expired-invoices.md)
-- [After a failed or killed sending, `watch` can still revive expired invoices](bug-a-failed-sending-lets-watch-revive-invoices.md)
-- [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
-
-### Credit notes and corrections
-
-- [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
-- [A credit note with a tax number, or a name that two firms have, was passed over](bug-credit-note-with-another-number.md)
-- [A credit note under another VAT id was passed over](bug-a-credit-note-under-another-vat-id.md)
-- [A credit note with a mistyped number was believed](bug-a-credit-note-with-a-mistyped-number.md) (fixed, unless it is another invoice's)
-- [An answer covered a credit note that was reopened](bug-an-answer-covered-a-reopened-credit-note.md)
-- [A correction with a mistyped number leaves its invoice offered](bug-a-correction-with-a-mistyped-number.md)
-- [One credit note fills the backup's room for credited numbers](bug-one-credit-note-fills-the-backup.md)
-- [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
-- [A newer book's credit notes and padding were dropped](bug-a-newer-book-dropped-credit-notes.md)
-- [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
-- [A credit note was judged harmless once, by a folder that was behind](bug-a-credit-note-was-judged-once.md)
-- [A credit note that names no invoice lapsed after one run](bug-a-credit-note-without-a-number-lapsed.md)
-- [A credited or corrected e-invoice came back](bug-a-credited-einvoice-came-back.md)
-- [A confirmation covered a credit note that came after the question](bug-a-confirmation-covered-a-later-credit-note.md)
-- [An answer covered a credit note that another computer saw later](bug-an-answer-covered-another-computers-credit-note.md)
-
-### Reading files
-
-- [Two equal instalments were counted once](bug-equal-instalments-counted-once.md)
-- [An answer about negative amounts turned the signs of other layouts](bug-an-answer-about-signs-spread.md)
-- [A title's own words were not understood](bug-a-titles-own-words-are-not-understood.md) (partly open)
-- [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
-- [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
-- [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
-- [A PDF was read otherwise than a viewer shows it](bug-a-pdf-is-read-otherwise-than-it-is-shown.md)
-- [Empty blocks in a PDF hung the importer](bug-empty-blocks-hang-the-importer.md)
-- [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
-- [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
-- [Columns that were chosen for another file captured the Python module's](bug-chosen-columns-captured-our-format.md)
-- [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
-- [Columns that were chosen for one file took over another](bug-chosen-columns-captured-other-files.md)
-- [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
-- [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)
-- [A paid row was passed over if it gave another id of the same firm](bug-a-paid-row-under-another-id.md)
-- [A row under another id can still be taken for another firm's](bug-a-row-under-another-id-is-another-firms.md)
-- [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
-- [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
-- [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
-- [A hidden row in a hidden sheet refused a workbook](bug-a-hidden-sheet-refused-a-workbook.md)
-
-### Debts that are billed anew or merged
-
-- [A debt came back under a third number](bug-a-debt-came-back-under-a-third-number.md)
-- [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md) (partly open)
-- [Once a number had had another date, the old invoice was offered in full again](bug-a-reused-number-forgot-its-setoffs.md)
-- [An amount that once went ahead covered a later merger](bug-an-old-answer-covered-a-later-merger.md)
-- [An export from before a booking brought back a debt that was billed anew](bug-an-old-export-billed-a-debt-anew.md) (partly open)
-- [An unchanged e-invoice was held back again and again](bug-einvoices-held-back-for-ever.md)
-- [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)
-- [Repeating a failed sending confirmed what nobody had been shown](bug-a-repeated-sending-confirmed-a-new-debt.md)
-- [Confirming an amount confirmed a debt that was merged into it](bug-a-confirmed-amount-hid-a-merged-debt.md)
-- [Confirming a list that was never sent confirms a merged debt](bug-an-unsent-list-hid-a-merged-debt.md)
-- [A killed sending had all later new invoices held back](bug-a-killed-sending-held-new-invoices-back.md)
-- [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md)
-- [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md)
-- [A booked setoff hid a debt that was merged into its invoice](bug-a-booking-hid-a-merged-debt.md)
-- [A payment hides a debt that is merged into its invoice](bug-a-payment-hides-a-merged-debt.md) (fixed, but for an equal payment during a run)
-- [A number that got another date during its run took over that setoff unasked](bug-a-number-was-redated-during-its-run.md)
-- [An invoice was held back without a word](bug-held-back-without-a-word.md)
-- [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
-- [What is paid can be set off, if both firms misstate it](bug-two-wrong-answers-settle-twice.md) (open)
-
-### Pay days, withdrawals and expiry
-
-- [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
-- [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
-- [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
-- [A bad file cost an invoice its pay day](bug-a-bad-file-costs-a-pay-day.md) (partly open)
-- [An edit hit both sides, or was undone by `watch`](bug-an-edit-hit-too-much-or-was-undone.md)
-- [A withdrawn bill came back without its pay day](bug-withdraw-forgot-a-pay-day.md)
-- [`recover` dropped an unsaved withdrawal without a word](bug-recover-dropped-an-edit-silently.md)
-- [A pay day that was moved went back, between two computers](bug-a-moved-pay-day-went-back.md)
-- [A whole sending forgets withdrawals that are known only by their firm](bug-a-whole-sending-forgets-withdrawals.md) (partly open)
-- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md)
-- [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
-- [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
-- [A raised expiry and an abandonment revived a book](bug-a-raised-expiry-revived-a-book.md)
-- [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
-
-### Sendings, statements and folders
-
-- [A new folder knows nothing of an erased setoff whose invoice had gone](bug-a-new-folder-knows-no-erased-setoff.md) (in part)
-- [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)
-- [`verify` passed a book with an altered signature](bug-verify-passed-an-altered-signature.md)
-- [A takeover dropped an older format's pay days, a doubt and stricter choices](bug-a-takeover-dropped-three-things.md)
-- [A part of a backup that cannot be read passes for empty](bug-an-unreadable-backup-passes-for-empty.md)
-- [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
-- [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
-- [A refused `--booked-through` stayed on the list](bug-a-refused-run-stayed-on-the-list.md)
-- [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
-- [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
-- [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
-- [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
-- [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
-- [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
-- [A sending that was interrupted was forgotten](bug-an-interrupted-sending-was-forgotten.md)
-- [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md)
-- [An addition did not list what it withdrew](bug-an-addition-did-not-list-what-it-dropped.md)
-- [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
-- [Five things that operators, managers and firms were shown were not so](bug-five-untrue-displays.md) (partly open)
-- [In an outage, a closed run was not shown](bug-a-closed-run-was-not-shown.md)
-- [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)
-- [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md) (open)
-- [A whole export dropped an invoice that another computer had added](bug-a-whole-export-is-only-warned-of.md)
-- [A new member was called an outsider](bug-an-old-list-of-members.md)
-
-## Clearing
-
-- [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
-- [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
-- [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md)
-- [Long circles and giant circles are missed](bug-long-and-giant-circles.md) (partly open)
-- [Pivots on whole accounts could clear less than pair netting](bug-pivots-broke-the-floor.md)
-- [A night that lost much counts as settled](bug-settled-but-short.md)
-- [A rehearsal was called settled without a bound](bug-settled-without-a-bound.md)
-- [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md) (partly open)
-- [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md) (open)
-- [A firm's own setoffs show it something of debts between others](bug-setoffs-show-debts-between-others.md) (open)
-
-## Tests
-
-- [Two fault tests timed out beside thirty other cooperatives](bug-fault-tests-shared-the-machine.md)
-- [Two faults of the simulator's tests failed a third of all draws](bug-simulator-tests-failed-by-the-draw.md)
-- [Two tests raced for a port, and two had been weakened](bug-tests-raced-for-a-port.md)
-- [Three tests of the long campaign had three faulty servers](bug-liars-tests-had-three-faults.md)
-- [A test counted its neighbour's memory](bug-a-test-counted-its-neighbours-memory.md)
-
-## Found at `aeb6ae80` or since
-
-- [A bad file made `watch` forget a payment](bug-a-bad-file-makes-watch-forget-a-payment.md)
-- [The page took bad notices and lists for files of invoices](bug-a-bad-notice-is-taken-for-invoices.md)
-- [A ledger's balance under the number of a former e-invoice was dropped](bug-a-balance-under-an-einvoices-number-was-dropped.md)
-- [Padding that made a request too long blocked a withdrawal](bug-a-book-too-long-to-send.md)
-- [A browser test now and then waited for ever for a button](bug-a-browser-test-pressed-a-hidden-button.md)
-- [Tryton's connector took a cancelled run for booked, if a later one was](bug-a-cancelled-earlier-run-passed-for-booked.md)
-- [A run whose move was cancelled in Tryton still counted as booked](bug-a-cancelled-move-counted-as-booked.md)
-- [A clock that was ahead prolonged the trust in a charter](bug-a-clock-ahead-prolonged-a-charter.md)
-- [A clock that was ahead voided pay days and due dates](bug-a-clock-that-was-ahead.md)
-- [A column that showed a row as paid was ignored](bug-a-column-that-shows-a-row-as-paid-is-ignored.md)
-- [A comparison on the page went stale](bug-a-comparison-goes-stale.md)
-- [A comparison was silent on a bill that had dropped out](bug-a-comparison-hides-what-has-dropped-out.md)
-- [After a killed connector, the next booked into a GnuCash file that was open](bug-a-connector-booked-into-an-open-file.md)
-- [A copy of an export, or an earlier one beside a newer, kept a paid bill on offer](bug-a-copy-renewed-an-export.md)
-- [Correcting a contact's id lifted its marks](bug-a-corrected-id-lifts-marks.md)
-- [A correction that named nothing left its invoice on offer](bug-a-correction-that-named-nothing.md)
-- [The remedy for a correction offered nothing](bug-a-corrections-remedy-offers-nothing.md)
-- [A test counted the servers' files while they were still copying](bug-a-count-of-files-was-taken-too-early.md)
-- [One crash cost twenty committees if it brought in a farther server](bug-a-crash-brings-in-a-far-server.md)
-- [A credit was taken off twice after its remedy](bug-a-credit-is-taken-off-twice.md)
-- [A credit note counted twice beside an export](bug-a-credit-note-counted-twice.md)
-- [One credit note filled the book](bug-a-credit-note-fills-the-book.md)
-- [A credit note for two invoices showed a false refund](bug-a-credit-note-for-two-invoices.md)
-- [A credit note counted only against a sale with the number that it names](bug-a-credit-note-went-to-the-other-side.md)
-- [A correction that was credited at once forgot the setoff](bug-a-credited-correction-forgot-the-setoff.md)
-- [A selection waited half a minute for a dead member](bug-a-dead-member-was-waited-for.md)
-- [A bank statement's question ended with its file](bug-a-doubt-ended-with-its-file.md)
-- [After a refused sending, the next drop removed the other files](bug-a-drop-after-a-refusal-removes-the-other-files.md)
-- [An e-invoice whose due date is only in its terms never dropped out](bug-a-due-date-in-words.md)
-- [One file overwrote the due date that another had given](bug-a-due-date-is-overwritten.md)
-- [A failed withdrawal looked like a saved one on the page](bug-a-failed-withdrawal-looks-saved-on-the-page.md)
-- [A failure of the sweeps spread](bug-a-failure-of-the-sweeps-spread.md)
-- [A thief's false escrow hid statements from the firm's new key](bug-a-false-escrow-hid-statements.md)
-- [Without a fault, a far server was chosen and committees were replaced](bug-a-far-server-is-chosen-and-replaced.md)
-- [A server over a second away never fetched a skipped view](bug-a-far-server-never-fetched-a-skipped-view.md)
-- [A firm that sent behind waiting runs left them, despite its receipts](bug-a-firm-left-the-waiting-runs.md)
-- [One flipped bit in the stored charter disabled a server](bug-a-flipped-bit-in-the-stored-charter.md)
-- [In Firefox, a frozen server blocked all at its address](bug-a-frozen-server-blocks-firefox.md)
-- [A book that outgrew its share forgot its withdrawals](bug-a-growing-book-forgets-withdrawals.md)
-- [A bill that was held back could not be withdrawn on the page](bug-a-held-back-bill-cannot-be-withdrawn-on-the-page.md)
-- [A hidden empty row got a workbook refused](bug-a-hidden-empty-row-gets-a-workbook-refused.md)
-- [A large book held up smaller ones](bug-a-large-book-held-up-smaller-ones.md)
-- [A liar had honest servers call private addresses](bug-a-liar-chooses-what-servers-call.md)
-- [A long chain of colluders costs honest firms a part of their setoffs](bug-a-long-chain-costs-honest-firms.md)
-- [A long circle of honest firms clears nothing](bug-a-long-circle-clears-nothing.md)
-- [A long queue was applied twice](bug-a-long-queue-is-applied-twice.md)
-- [A longer retention alarmed the manager](bug-a-longer-retention-alarms-the-manager.md)
-- [An operator's look-up of a firm could be replayed](bug-a-lookup-could-be-replayed.md)
-- [After a book was lost, one server that was down stranded every other that restarted](bug-a-lost-book-stranded-restarted-servers.md)
-- [A missing page of a bank statement was not noticed](bug-a-missing-page-of-a-bank-statement-is-not-noticed.md)
-- [In Firefox, a moved page had no firm](bug-a-moved-page-has-no-firm.md)
-- [An operator's name rewrote what `charter show` said](bug-a-name-rewrote-charter-show.md)
-- [A Tryton partner with a national kind of VAT id never matched, and nobody was told](bug-a-national-vat-id-never-matched.md)
-- [A new key forgot what was paid](bug-a-new-key-forgets-payments.md)
-- [After a new key, one reason hid another](bug-a-new-key-hid-questions.md)
-- [A new key waited for what a thief had spent](bug-a-new-key-paid-for-the-thief.md)
-- [A number by chance, or a remainder, hid the bill that was paid](bug-a-number-by-chance-hides-the-paid-bill.md)
-- [A page that stayed open kept state of its own](bug-a-page-that-stayed-open.md)
-- [A copy of an e-invoice that was marked as paid left it on offer](bug-a-paid-copy-of-an-e-invoice-was-ignored.md)
-- [A paid e-invoice returned a week after its pay day](bug-a-paid-einvoice-returned-after-its-pay-day.md)
-- [A refund was still shown after it had been paid](bug-a-paid-refund-stayed.md)
-- [A paused server blamed its healthy worker](bug-a-paused-server-blames-its-worker.md)
-- [A worker that kept pausing was never left out](bug-a-pausing-worker-is-never-left-out.md)
-- [A pay day after the upgrade forgot an e-invoice's setoffs](bug-a-pay-day-after-the-upgrade-forgets-setoffs.md)
-- [A pay day hid that its bill was paid](bug-a-pay-day-hides-a-payment.md)
-- [A payment that came before its e-invoice's file was forgotten](bug-a-payment-before-its-file-was-forgotten.md)
-- [A GnuCash payment that was entered in a register was missed](bug-a-payment-in-a-register-was-missed.md)
-- [A payment that matched nothing was passed over](bug-a-payment-that-matches-nothing-is-passed-over.md)
-- [A payment under another form of a name was missed, or went to a namesake](bug-a-payment-under-another-form-of-a-name-is-missed.md)
-- [A payment's number or reference was missed](bug-a-payments-number-or-reference-is-missed.md)
-- [A queued undo had a fresh export refused](bug-a-queued-undo-refuses-a-fresh-export.md)
-- [Padding over a cut quota blocked withdrawals, and one mark cost half a book](bug-a-quota-cost-more-than-it-must.md)
-- [A ranking by the book said that nothing is open with non-members](bug-a-ranking-by-the-book-denies-the-non-members.md)
-- [A refresh that was asked for during another was confirmed, and never came](bug-a-refresh-during-a-refresh-never-came.md)
-- [The restarts after a refresh could take all seven out at once](bug-a-refresh-took-all-seven-out.md)
-- [A refund could not be marked as paid on the page](bug-a-refund-cannot-be-marked-on-the-page.md)
-- [A refused export erased the ledger's ids](bug-a-refused-export-erased-the-ledgers-ids.md)
-- [A sending that was over the quota blocked all later ones](bug-a-refused-sending-blocks-the-queue.md)
-- [A refused sending showed servers that a firm had a setoff](bug-a-refused-sending-showed-a-setoff.md)
-- [A reissued e-invoice was set off in full after a month](bug-a-reissue-is-set-off-in-full-after-a-month.md)
-- [A reissue that was paid showed a refund that nobody owed](bug-a-reissue-shows-a-false-refund.md)
-- [A page that was opened during an outage knew of no run](bug-a-reload-forgets-a-closed-run.md)
-- [A reload hid that a sending was refused](bug-a-reload-hides-a-refused-sending.md)
-- [A reload showed an unsaved withdrawal as saved](bug-a-reload-shows-an-unsaved-withdrawal-as-saved.md)
-- [A reopened page left a withdrawal unsent, and an idle one used up books](bug-a-reopened-page-leaves-a-withdrawal-unsent.md)
-- [A repeated `withdraw --undo --all` lifted every withdrawal](bug-a-repeated-undo-lifts-withdrawals.md)
-- [A reposted invoice denied its run](bug-a-reposted-invoice-denies-its-run.md)
-- [After `--booked-through`, a restored ledger never got its missing runs](bug-a-restored-ledger-missed-its-runs.md)
-- [A returned transfer counted as a payment](bug-a-returned-transfer-counts-as-a-payment.md)
-- [The page weighed a payment without a setoff that came after the drop](bug-a-review-misses-a-later-setoff.md)
-- [A connector booked a run again that was booked by hand or by import](bug-a-run-booked-by-hand-was-booked-again.md)
-- [A run that did not fit in memory killed its servers again and again](bug-a-run-that-does-not-fit-kept-killing.md)
-- [A second GnuCash account named Gridlock had the old runs booked again](bug-a-second-account-hid-the-booked-runs.md)
-- [A name's second address was never tried](bug-a-second-address-is-never-tried.md)
-- [Tryton refused a second company's statement as a repeat](bug-a-second-companys-statement-was-refused.md)
-- [A setoff was booked on another customer's invoice](bug-a-setoff-on-another-customers-invoice.md)
-- [GnuCash booked a setoff as 0.00](bug-a-setoff-was-booked-as-nothing.md)
-- [GnuCash booked a paid bill's setoff to the chart's first payable account](bug-a-setoff-went-to-the-first-account.md)
-- [A slow drop erased the verdict on a later one](bug-a-slow-drop-erases-a-later-verdict.md)
-- [A server with a slow disk said that fewer than five were voting](bug-a-slow-server-blamed-the-others.md)
-- [A small credit held back a large bill](bug-a-small-credit-holds-back-a-large-bill.md)
-- [A small night with a few giant invoices falls short](bug-a-small-night-with-a-few-giants.md)
-- [No bill could be withdrawn from a book that a cut quota had spared](bug-a-spared-book-takes-no-withdrawal.md)
-- [A stray correction closed its account again after an undo](bug-a-stray-correction-closes-again.md)
-- [A firm on a thin line could save no withdrawal](bug-a-thin-line-saved-no-withdrawal.md)
-- [A withdrawal of an unsent bill went to a sale with its number](bug-a-withdrawal-goes-to-the-wrong-side.md)
-- [A withdrawal missed an invoice that came later](bug-a-withdrawal-missed-its-invoice.md)
-- [A withdrawal on the page was for one side only](bug-a-withdrawal-on-the-page-is-for-one-side.md)
-- [A withdrawal was silent about a setoff](bug-a-withdrawal-was-silent-about-a-setoff.md)
-- [A workbook's merged, struck and flat rows were sent as open](bug-a-workbooks-merged-and-struck-cells-are-misread.md)
-- [A written bank statement cut the ledger's id](bug-a-written-statement-cuts-the-ledgers-id.md)
-- [A clock that was behind made a copy of the charter too old](bug-a-wrong-clock-aged-a-charter.md)
-- [Two added payments with one number counted as one](bug-added-payments-replaced-each-other.md)
-- [After a new key the page showed an empty book, while the old one was set off](bug-after-a-new-key-the-page-shows-an-empty-book.md)
-- [After a renewed charter, a tab sent another tab's files](bug-after-a-renewed-charter-a-tab-sends-other-files.md)
-- [A sending without the bills forgot what was paid on them](bug-an-absent-side-forgets-payments.md)
-- [An added payment without a number replaced an earlier one](bug-an-added-payment-replaced-another.md)
-- [The doubt of an added bank statement ended too soon, or not at all](bug-an-added-statements-doubt-ended-wrongly.md)
-- [An advance that went to a new bill held back the older ones](bug-an-advance-held-back-older-bills.md)
-- [An amendment locked out older programs, and they said "try again later"](bug-an-amendment-that-firms-cannot-read.md)
-- [What a refused export showed as paid did not hold](bug-an-earlier-export-undoes-a-refused-one.md)
-- [An e-invoice that a later one named stayed on offer](bug-an-einvoice-that-a-later-one-names-stays-on-offer.md)
-- [An export of sales ended what a supplier owed on a credited bill](bug-an-export-of-the-other-side-ended-a-deficit.md)
-- [An export's later due date hid that of the e-invoice](bug-an-exports-later-due-date-won.md)
-- [An idle old folder took back later changes](bug-an-idle-old-folder-takes-back-changes.md)
-- [An instalment was set off on the day before it was due](bug-an-instalment-was-set-off-when-due.md)
-- [An IPv6 number without brackets was taken for a name](bug-an-ipv6-number-was-taken-for-a-name.md)
-- [An old copy of the charter did not start a newcomer's server](bug-an-old-charter-started-no-newcomer.md)
-- [A payment of another bill held back a fresh remainder](bug-an-old-payment-held-back-a-remainder.md)
-- [An old program on another computer undid withdrawals](bug-an-old-program-undid-withdrawals.md)
-- [An undo that the last release had queued dropped the export behind it](bug-an-old-undo-dropped-the-export-behind-it.md)
-- [An old undo reopened a bill that was paid later](bug-an-old-undo-reopens-a-bill-paid-later.md)
-- [An older copy of an invoice spoke for a newer one](bug-an-older-export-speaks-for-a-newer-one.md)
-- [An overdue bill returned a day late](bug-an-overdue-bill-returns-a-day-late.md)
-- [An overtaken bank statement held back all bills](bug-an-overtaken-addition-held-back-all-bills.md)
-- [An overtaken pay day undid a later one](bug-an-overtaken-pay-day-undoes-a-later-one.md)
-- [A firm's own book passed for another computer's](bug-an-own-book-passes-for-a-strangers.md)
-- [An undo for all reopened paid e-invoices](bug-an-undo-for-all-reopened-paid-bills.md)
-- [A batch that listed no payments left its bills on offer](bug-an-unlisted-batch-leaves-its-bills-on-offer.md)
-- [An unmounted disk was taken for a new one](bug-an-unmounted-disk-was-taken-for-a-new-one.md)
-- [In Tryton, a bill that awaited posting hid a payment](bug-an-unposted-bill-hid-a-payment.md)
-- [A worker that no other operator could call counted as ready](bug-an-unreachable-worker-counted-as-ready.md)
-- [A copy of an export that was never sent passed for a new one](bug-an-unsent-copy-passed-for-new.md)
-- [A rejection that its killed command never told passed for saved](bug-an-untold-rejection-passed-for-saved.md)
-- [`charter update` by root stopped the server at its next start](bug-an-update-locked-the-server-out.md)
-- [The upgrade dropped an unsaved list in silence](bug-an-upgrade-drops-an-unsaved-list.md)
-- [During an upgrade, the status hid servers that were catching up](bug-an-upgrade-hid-who-was-catching-up.md)
-- [With all seven up, failed committees were tried again without a pause](bug-attempts-have-no-pause.md)
-- [`charter show` hid the limits](bug-charter-show-hid-the-limits.md)
-- [`check` passed what `send` refused](bug-check-passed-what-send-refused.md)
-- [`choose` succeeded without saving](bug-choose-succeeded-without-saving.md)
-- [`clients` and `watch` took each other's work for their own](bug-clients-and-watch-shared-one-note.md)
-- [`clients` called a client saved beside unsent files](bug-clients-called-unsent-files-saved.md)
-- [`clients` hid the questions about a bank statement](bug-clients-hid-a-banks-questions.md)
-- [Columns of payment terms stopped an export with a question](bug-columns-of-payment-terms-stopped-an-export.md)
-- [Rows that lower an account were dropped, and void ones counted](bug-credit-rows-were-dropped.md)
-- [Four credits and payments lowered nothing](bug-credits-that-lowered-nothing.md)
-- [Servers on crowded hosts fell behind the timetable without a fault](bug-crowded-hosts-were-taken-for-slow-servers.md)
-- [Deleting an old statement repeated its setoff](bug-deleted-statements-repeat-a-setoff.md)
-- [Enter did not set a pay day](bug-enter-does-not-set-a-pay-day.md)
-- [Erased seeds stayed in the servers' memory](bug-erased-seeds-stay-in-memory.md)
-- [A credit for a short payment, or a rewritten e-invoice, showed a false refund](bug-false-refunds-on-einvoices.md)
-- [Beyond 175 ms no link was measured](bug-far-servers-are-never-measured.md)
-- [Servers that were far apart failed their set-up, and lost their workers](bug-far-servers-failed-every-set-up.md)
-- [The files of runs never came over a thin link](bug-files-of-runs-never-came-over-a-thin-link.md)
-- [`status` said "saved" after a sending that had failed on an error](bug-files-with-errors-passed-for-saved.md)
-- [Going from exports to e-invoices closed open bills and showed false refunds](bug-from-exports-to-einvoices.md)
-- [What a check of the questions and the clock found](bug-gaps-in-asking-once.md)
-- [GnuCash's connector missed a register's payment, and a doubted bill counted as paid](bug-gnucash-missed-a-registers-payment.md)
-- [Held-back rows moved under the pointer](bug-held-back-rows-move-under-the-pointer.md)
-- [An import and a connector each booked the same run](bug-import-and-connector-booked-one-run.md)
-- [Instalments in statements that never lay together were not added up](bug-instalments-in-separate-statements.md)
-- [The largest nights lacked the guard against long bands](bug-large-nights-lacked-the-guard-against-bands.md)
-- [Large uploads pushed each other out just before their ends](bug-large-uploads-pushed-each-other-out.md)
-- [Lists and invitations lacked held-back invoices](bug-lists-and-invitations-lacked-held-back-invoices.md)
-- [Colluders' long books shortened the splitting's table](bug-long-books-shortened-the-table.md)
-- [Five servers that had to be silent for over 153 s never finished a run](bug-long-silences-never-finished.md)
-- [Paid rows and credits were missed under words that no list has](bug-marks-in-unlisted-words.md)
-- [Colluders' near ties forced a whole component down to pair netting](bug-near-ties-forced-the-floor.md)
-- [Nobody was paged while a run kept killing the servers](bug-nobody-was-paged-for-a-crash-loop.md)
-- [`status` said "not saved" after the upgrade](bug-not-saved-after-the-upgrade.md)
-- [Under `watch`, one bad file stopped the others](bug-one-bad-file-stopped-the-others.md)
-- [One failed write stopped the log, and the server did not exit](bug-one-failed-write-stopped-the-log.md)
-- [One failure of the journal of votes could end a server](bug-one-failure-ended-a-server.md)
-- [One press on the page emptied the book](bug-one-press-empties-the-book.md)
-- [One slow sync beside two stalling leaders made a save take over 2 s](bug-one-slow-sync-beside-stalling-leaders.md)
-- [Options were ignored, and looking at the padding erased it](bug-options-were-ignored.md)
-- [A client was called saved although other files had replaced its inbox](bug-other-files-passed-for-the-inbox.md)
-- [Paid bills that the readers still miss](bug-paid-bills-that-readers-still-miss.md)
-- [A payment left bills on offer that it had paid without naming them](bug-payments-for-bills-that-they-do-not-name.md)
-- [Payments with a fee, a discount or another bill did not add up, and others counted twice](bug-payments-that-did-not-add-up.md)
-- [A bank statement was weighed against an old state](bug-payments-were-weighed-before-the-fetch.md)
-- [A bank payment was weighed without the other payments, the credited invoices or the listed ones](bug-payments-were-weighed-one-by-one.md)
-- [The Python library warned only once](bug-python-warned-only-once.md)
-- [A command was refused if the firm's other computer had just saved](bug-refused-beside-another-computer.md)
-- [Files that were not taken hid their credits and payments](bug-rejected-files-hide-credits.md)
-- [Removing a firm from the browser lost an unsaved withdrawal](bug-removing-a-firm-loses-an-unsaved-withdrawal.md)
-- [Repair on a thin link got nothing, and kept the link full](bug-repair-never-ended-on-a-thin-link.md)
-- [Replaced large books keep their disk](bug-replaced-large-books-keep-their-disk.md)
-- [Restarted servers give no statement while fewer than five are up](bug-restarted-servers-give-no-statement.md)
-- [Two restarts of a member, or liars, idled healthy workers](bug-restarts-idle-healthy-workers.md)
-- [Rot was found only at a start](bug-rot-was-found-only-at-a-start.md)
-- ["Saved" stood under files that were never sent](bug-saved-stands-under-unsent-files.md)
-- [`send` did not ask what is booked after a whole setoff](bug-send-does-not-ask-after-a-whole-setoff.md)
-- [The servers refused a withdrawal, and the paid bill was set off](bug-servers-refused-a-withdrawal.md)
-- [`simulate` failed firms during a replacement](bug-simulate-failed-firms-during-a-replacement.md)
-- [A restarted server filled its thin link with six copies of the same blocks](bug-six-copies-of-blocks-filled-a-thin-link.md)
-- [Slow disks beside two liars made a sending time out](bug-slow-disks-beside-liars.md)
-- [Smaller ways in which the page misled](bug-smaller-ways-in-which-the-page-misled.md)
-- [Other users could read a firm's statements](bug-statements-were-readable-by-all.md)
-- [Stock Tryton booked two drafts of a statement, and could take the wrong one of two parties](bug-stock-tryton-books-some-imports-wrongly.md)
-- [A server ran on without a listener, and a disk error at its start was a panic](bug-tasks-died-unseen.md)
-- [A test invoice, and one that a note assigns to a factor, were read as debts](bug-test-invoices-were-debts.md)
-- [The accountant's page advised an option of the command line](bug-the-accountants-page-advises-an-option.md)
-- [The accountant's page showed an old state, and lost a press](bug-the-accountants-page-shows-an-old-state.md)
-- [The auditor's totals showed single firms](bug-the-auditors-totals-showed-single-firms.md)
-- [The bar said "may have set off" after the publication](bug-the-bar-keeps-an-old-warning.md)
-- [The quota that the guide gave was too small](bug-the-guides-quota-was-too-small.md)
-- [The page discarded a withdrawal that was made during a sending](bug-the-page-discards-a-change-during-a-sending.md)
-- [The page did not say that a closed run may set off a withdrawn bill](bug-the-page-does-not-warn-of-a-closed-run.md)
-- [The page took a bill for a receivable](bug-the-page-takes-a-bill-for-a-receivable.md)
-- [The page wiped an answer, and took the focus from a field](bug-the-page-wipes-an-answer.md)
-- [The manager's report raised false alarms, and missed true ones](bug-the-report-misled.md)
-- [The page's review differed from what was sent](bug-the-review-differs-from-what-is-sent.md)
-- [The row that says what is booked was an error without an amount](bug-the-row-that-says-what-is-booked-is-an-error.md)
-- [The solver's code could have a secret opened as a stored forest](bug-the-solver-could-forge-a-stored-forest.md)
-- [The first sending after the upgrade held back a fresh export](bug-the-upgrade-doubts-a-fresh-export.md)
-- [Two Tryton connectors at once booked a run twice](bug-two-connectors-booked-a-run-twice.md)
-- [Two credit notes with one number freed an invoice](bug-two-credit-notes-with-one-number.md)
-- [Two liars kept a firm from noticing that its clock was ahead](bug-two-liars-hid-a-wrong-clock.md)
-- ["Undo all" lifted withdrawals that the page did not list](bug-undo-all-lifts-what-it-does-not-list.md)
-- [`--time-zone UTC+1` closed runs two hours late](bug-utc-plus-one-was-west.md)
-- [Wages paid a namesake's bills, and "Group EUR" was a batch](bug-wages-paid-the-bills-of-a-namesake.md)
-- [`watch` never added an export's rows after a bad file](bug-watch-adds-no-rows-after-a-bad-file.md)
-- [`watch` missed a bill that another computer had sent from its folder](bug-watch-missed-a-file-that-came-and-went.md)
-- [`watch` missed its last chance before an amended cutoff](bug-watch-missed-an-amended-cutoff.md)
-- [`watch` missed a change that left its files as it had sent them](bug-watch-missed-changes-in-the-same-files.md)
-- [What lingers showed in a book's shape](bug-what-lingers-showed-in-the-shape.md)
-- [Word of a stranger's book was lost](bug-word-of-a-strangers-book-was-lost.md)
-- [Workers that could not reach each other stopped the run](bug-workers-that-cannot-reach-each-other.md)

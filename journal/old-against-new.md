@@ -1,42 +1,0 @@
-# Old against new
-
-Each table is `gridlock demo` on one `market`, on a machine of 32 AMD EPYC cores that ran nothing else but shared its host. The rows are in the order of the runs. All are counted, and none was repeated.
-Memory and bytes are the highest of any server. Every run cleared the optimum of the demo's own plaintext solver.
-
-## 2,000 firms and 60,000 invoices, seed 44102
-
-| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| d092e5a | 1 | 76.44 | 78.91 | 570.85 | 54.80 | 835 | 3,102 | 159,557 | 1,450,888,474 |
-| b9c0ac9d | 1 | 64.94 | 66.70 | 401.82 | 12.90 | 939 | 1,849 | 59,787 | 1,450,888,474 |
-| d092e5a | 2 | 64.35 | 65.69 | 485.50 | 6.98 | 855 | 3,100 | 159,557 | 1,450,888,474 |
-| b9c0ac9d | 2 | 58.88 | 60.63 | 373.79 | 0.83 | 981 | 1,843 | 59,787 | 1,450,888,474 |
-| d092e5a | 3 | 62.70 | 64.05 | 477.21 | 5.45 | 863 | 3,101 | 159,557 | 1,450,888,474 |
-| b9c0ac9d | 3 | 58.11 | 59.78 | 364.59 | 0.35 | 963 | 1,841 | 59,787 | 1,450,888,474 |
-
-The median is 0.92 of the first version's, where the aim is 0.6. The ranges overlap, so even that gain is not established. Memory is 13% worse.
-
-| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| f74d5809 | 1 | 858.62 | 862.50 | 3,815.44 | 1,061.43 | 743 | 11,730 | 604,284 | 1,450,888,474 |
-| b9c0ac9d | 1 | 81.17 | 83.50 | 489.67 | 65.16 | 918 | 1,855 | 59,787 | 1,450,888,474 |
-| f74d5809 | 2 | 653.31 | 656.11 | 3,239.83 | 274.58 | 746 | 11,709 | 604,284 | 1,450,888,474 |
-| b9c0ac9d | 2 | 65.63 | 67.46 | 419.86 | 1.00 | 937 | 1,844 | 59,787 | 1,450,888,474 |
-| f74d5809 | 3 | 611.46 | 613.24 | 2,986.87 | 246.75 | 823 | 11,702 | 604,284 | 1,450,888,474 |
-| b9c0ac9d | 3 | 58.42 | 60.56 | 371.69 | 0.41 | 958 | 1,841 | 59,787 | 1,450,888,474 |
-
-That is ten times as fast as the release, with 26% more memory. The release waited much longer for its host, which may raise the ratio. Its best run took 7.5 times our worst.
-
-## 40,000 firms and 1.2 million invoices, seed 44140
-
-| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| d092e5a | 1 | 440.73 | 449.94 | 11,534 | 14.22 | 3,868 | 52,337 | 167,163 | 27,034,842,040 |
-| 3e5e08e9 | 1 | 378.58 | 390.28 | 8,936 | 4.99 | 3,997 | 36,730 | 77,684 | 27,034,842,040 |
-| d092e5a | 2 | 413.34 | 421.89 | 10,835 | 1.61 | 3,940 | 52,300 | 167,163 | 27,034,842,040 |
-| 3e5e08e9 | 2 | 371.10 | 382.62 | 8,762 | 4.88 | 4,137 | 36,777 | 77,684 | 27,034,842,040 |
-| d092e5a | 3 | 439.45 | 447.93 | 11,526 | 3.35 | 4,007 | 52,253 | 167,163 | 27,034,842,040 |
-| 3e5e08e9 | 3 | 367.22 | 379.13 | 8,620 | 2.77 | 4,051 | 36,765 | 77,662 | 27,034,842,040 |
-
-The median is 0.84 of the first version's. Sending took 4.2 s against 3.4, and fetching 3.0 against 1.8.
-This build lacks [the slower opening](a-slower-opening.md) and [the planned routes](between-the-layers.md). We did not time those at this size.

@@ -1,117 +1,0 @@
-# Where a full-size night's time goes
-
-10 January 2027.
-
-**The questions for real machines.** One machine cannot answer them, since five members need 40 cores and links of their own.
-
-1. How long is a full-size night, with a dead disk and a dead machine, and what do the members do or wait for meanwhile? Seven servers, and one machine for the firms.
-2. In that night a member sent 90 MB/s where bare TCP carried 230. Which rule for sending keeps such links full? Five more machines.
-3. Does [the rush](the-floor-of-a-save.md) meet its aim at 20 ms? How long is a pilot between cities when each member has cores of its own? Eight small machines.
-
-**The machines** had 8 AMD EPYC cores and 32 GiB, and round trips of 3 ms. They share their hosts, and their traffic goes through tunnels on their own cores. Every night had the same seven, as they were given to us, and the same `market` of 400,000 firms and 12 million invoices (seed 6301), padded to 8 slots.
-
-## The night before this day's changes
-
-With `99c87f67` it took **3,836 s, or 63.9 minutes.** It equalled its rehearsal, and OR-Tools' optimum of 272,115,429,782 cents.
-
-| The limit | How we counted it | Minutes |
-|---|---|--:|
-| **Bytes** | The 418 GB of the busiest server, at the 245 MB/s that bare TCP usually carries among five such machines | **28** |
-| Processor | 3.6 cores in use on average, tunnels included, over 8 | 28 |
-| Trips | 205,839 of 1.5 ms | 5 |
-
-So it took 2.2 times its limit. Bare TCP's slowest machine had 206 MB/s just before the night, and 307 just after.
-
-`tools/sample-server.py` looked at each member five times a second, and `tools/time-table.py` made these tables. Times count from the first step, which came 15 s after the close. Publication took 5 s more after the last.
-Of five members, nine tenths are all five. *Computing* means that at least one thread of the circuit could run, and *sending* that a link's thread could, or that over 64 KiB were unacknowledged.
-
-| Phase | Half done, s | All done, s | Last | Computing and sending | Computing only | Sending only | On disk | Waiting for peers | Cores: server; rest; stolen | MB/s | Disk busy |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| carry forward | 4.3 | 4.6 | 5 | 24% | 69% | 2% | 1% | 3% | 3.4; 0.3; 0.8 | 14 | 3% |
-| join | 329.2 | 329.3 | 2 | 54% | 20% | 18% | 0% | 8% | 2.5; 0.6; 0.8 | 89 | 3% |
-| pair netting | 353.9 | 353.9 | 2 | 54% | 15% | 18% | 0% | 12% | 2.5; 0.6; 0.6 | 86 | 2% |
-| descent | 2877.4 | 2877.5 | 2 | 76% | 5% | 14% | 0% | 5% | 2.7; 0.9; 0.5 | 112 | 2% |
-| settlement | 3061.8 | 3061.9 | 2 | 68% | 9% | 14% | 0% | 9% | 2.5; 0.9; 0.3 | 128 | 2% |
-| splitting | 3741.1 | 3741.2 | 2 | 66% | 12% | 15% | 0% | 6% | 3.0; 0.9; 0.3 | 119 | 1% |
-| rings | 3757.7 | 3757.8 | 2 | 53% | 14% | 21% | 0% | 12% | 2.3; 0.9; 0.2 | 114 | 2% |
-| distribution | 3789.1 | 3789.2 | 2 | 63% | 10% | 18% | 0% | 9% | 2.4; 0.7; 0.6 | 98 | 2% |
-| final check | 3815.4 | 3815.5 | 2 | 70% | 14% | 11% | 0% | 5% | 3.4; 0.9; 0.2 | 142 | 1% |
-
-| Server | Seconds in steps | Computing and sending | Computing only | Sending only | On disk | Waiting for peers | Cores: server; rest; stolen | MB/s | Disk busy | Peak GiB |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
-| 1 | 1739 | 75% | 8% | 13% | 0% | 4% | 2.8; 0.9; 0.6 | 120 | 2% | 11.5 |
-| 2 | 3697 | 69% | 8% | 16% | 0% | 7% | 2.8; 0.9; 0.1 | 111 | 2% | 12.0 |
-| 3 | 1203 | 64% | 10% | 20% | 0% | 6% | 2.7; 0.8; 0.1 | 126 | 1% | 11.6 |
-| 4 | 3703 | 68% | 8% | 16% | 0% | 8% | 2.5; 0.8; 0.5 | 111 | 2% | 11.8 |
-| 5 | 1958 | 79% | 7% | 10% | 0% | 3% | 3.0; 0.8; 0.7 | 101 | 2% | 10.5 |
-| 6 | 3696 | 71% | 8% | 16% | 0% | 5% | 2.7; 0.9; 0.6 | 114 | 2% | 12.0 |
-| 7 | 2491 | 78% | 7% | 11% | 0% | 4% | 2.9; 0.9; 0.9 | 109 | 3% | 10.5 |
-
-**There is no long tail, since members move in step.** Each phase ends within 0.3 s for all five, and which is last means nothing. The tail is inside every layer, where four wait for the slowest. A member nearly always has something to do, but only for a third of its cores and under half of its link.
-
-| Outside the steps | Seconds |
-|---|--:|
-| From the close to the first step: the probe of the links, and reading the books | 15 |
-| The join waits for its large checkpoints to be sealed | 44 |
-| A dead disk at 48%, until the circuit was as far again. The server had caught up after 117 s. | 19 |
-| A silent machine at 64%, likewise | 18 |
-
-## What one iteration waits for
-
-We repeated one iteration of the descent, of 379 MB and 154 layers, on five other machines. [The patch](where-the-time-goes/trace.patch) is the earlier [trace](keeping-the-links-busy.md#the-trace), ported to `7944e2fa`.
-
-| Five steps of each, in turns | MB/s |
-|---|--:|
-| Bare TCP, in one stream | 246 |
-| Bare TCP, in rounds of 512 KiB to each peer | 152 |
-| The descent's first steps | 68 |
-
-| On the critical path, ms | With one starved machine | With all five somewhat crowded |
-|---|--:|--:|
-| Messages in flight | 3,833 | 1,970 |
-| In our own queues | 904 | 708 |
-| Computing | 841 | 1,175 |
-| Waking threads | 519 | 284 |
-| **In all** | **6,097** | **4,140** |
-
-The path was some 250 messages of gates, one after another. Passes were hidden behind them, or nearly. A message took 2 to 3 ms between quiet machines, and 12 to 16 ms to or from the starved one.
-The last 45% of the time went on about a hundred narrow layers on the firms' side, which carry under a third of the bytes. [A fit](what-an-iteration-costs.md) to the whole night's steps gives 0.77 s for 1e9 gates and 12.7 ms a layer, so layers are half of the descent.
-
-## What we tried
-
-Noise between minutes is larger than most effects, so rivals took turns step by step. They are seconds for the same steps, and only those in one row compare.
-
-| Change | Without | With |
-|---|--:|--:|
-| **[The starved member hears no gates](sparing-a-slow-member.md)** | 7.9 | **5.8** |
-| The same for a member that is only twice as slow | 5.2 | 5.6 |
-| No told gates, in three trials | 56.0; 6.3; 5.6 | 52.7; 6.7; 4.8 |
-| Longer told gates | 5.6 | 5.1 |
-| Skipping the kings for four times as much, in two trials | 7.9; 5.6 | 8.0; 5.4 |
-| A quarter of the chunk for a king | 5.6 | 5.3 |
-| A fixed pace of 170 MB/s; of 200 | 56.0; 6.3 | 52.8; 7.6 |
-| CUBIC | 6.3 | 8.1 |
-| 5 lanes for 20 | 50.7 | 49.9 |
-| Only four cores; three, with 5 lanes | 31.7 | 36.4; 38.0 |
-| [Flights](flights.md), in three forms | 45.1 | 47.5 to 55.0 |
-| Flights at 20 ms and 1 Gbit/s | 41.6 | 51.4 |
-
-**Wrong guesses.**
-
-- **TCP.** It sent 5% of its bytes twice, its round trips were 10 to 20 ms, and the pacer took a link for 771 MB/s. Yet a fixed pace gained nothing.
-- **A lack of cores.** A machine that lost two cores to its host under traffic still got seven for plain loops. Loops at idle priority beside bare TCP lowered the stolen time, and the rate too.
-- **Flights** gained on emulated links, and so were on for all distant committees for twenty minutes. At full size they lost a quarter.
-
-A first try at the rush sent all firms from one machine, beside a rehearsal. That machine fell behind before any server failed, and saves took up to 112 s. It says nothing of the servers.
-
-## A pilot on seven machines
-
-Each server had 4 cores, 100 Mbit/s and 31 ms to the others, with packets of up to 60,000 bytes. With `4108d83f`, a fresh `market` of 2,000 firms took **773 s,** and equalled its rehearsal.
-The descent took 501 s, the sweeps 68 and the splitting 150. Its 27,962 trips need 432 s, and a member's 2.6 GB need 209.
-A member used a fifth of a core. It was sending in 57% of the samples, computing in 17%, and only waiting in 26%. Such a packet takes 4.8 ms at each end of such a link, which may be why [flights](flights.md) show no gain here. We did not run the old build on these machines.
-
-## What stands in the way
-
-- **Bytes.** At these links' rate, 25 minutes allow 370 GB with no pause at all. At the 1.5 times that quiet hosts have given, they allow 245.
-- **Dependent layers.** Even bare rounds reach only three fifths of the link's rate here, and an iteration is 154 of them. Sending sooner, or with fewer trips for more bytes, gained nothing. Only a second, independent stream of work or fewer iterations would.
-- **The hosts.** The same iteration took 3.0 s and 7.5 s within a minute. We had no machines with cores and links of their own.
