@@ -232,6 +232,25 @@ fn a_transfer_is_paid_only_if_its_text_and_its_amount_show_its_bills() {
     }
 }
 
+/// An equivalent amount is in the currency of the payer's account, while the bills are in that of the transfer.
+#[test]
+fn a_transfer_to_a_member_from_a_foreign_account_passes_only_if_it_arrives_in_a_foreign_currency() {
+    for (currency, text, passes) in
+        [("EUR", "January", false), ("EUR", "RE1", false), ("USD", "January", true)]
+    {
+        let a = after_a_setoff();
+        propose(&a, "M", &[("Bravo", "940.00", text), ("Bravo", "70.00", "RE3")]);
+        let amount = format!("<EqvtAmt><Amt Ccy='CHF'>940.00</Amt><CcyOfTrf>{currency}</CcyOfTrf></EqvtAmt>");
+        a.write(
+            "proposal.xml",
+            &a.read("proposal.xml").replace("<InstdAmt Ccy='EUR'>940.00</InstdAmt>", &amount),
+        );
+        let report = a.run(BY_PROPOSAL);
+        assert_eq!(a.read("run.xml").contains(&amount), passes, "{currency} {text}");
+        assert_eq!(left_out(&report), if passes { "" } else { ":unclear_transfer" }, "{currency} {text}");
+    }
+}
+
 #[test]
 fn a_payee_is_known_by_the_name_in_the_book_whatever_its_spaces_and_legal_form() {
     let a = Desk::new();
@@ -368,6 +387,21 @@ fn nor_does_a_run_by_the_day() {
     let (a, ..) = after_a_proposal_with_a_credit();
     a.run(&due_by(&a, 0));
     assert_eq!(lines(&a), "RE2=70");
+}
+
+/// The book does not keep which credits a proposal has listed.
+#[test]
+#[should_panic(expected = "known bug: a proposal takes a credit again if it lists it with other bills")]
+fn nor_does_a_proposal_with_other_bills() {
+    let (a, ..) = after_a_proposal_with_a_credit();
+    let text = document("CINV", "RE2", "RmtdAmt", "70.00") + &document("CREN", "G1", "CdtNoteAmt", "25.00");
+    propose(&a, "M2", &[("Bravo", "45.00", &text)]);
+    a.attempt(BY_PROPOSAL);
+    assert_ne!(
+        transfers(&a),
+        "45",
+        "known bug: a proposal takes a credit again if it lists it with other bills"
+    );
 }
 
 #[test]

@@ -195,6 +195,8 @@ impl<'a> Reader<'a> {
         let mentions =
             Mentions::in_texts(texts.iter().chain([&text_at(node, "PmtId/EndToEndId")]), &self.partners);
         let is_foreign = amount.attribute("Ccy") != Some(self.currency);
+        // An equivalent amount is in the currency of the payer's account, and the payee gets another.
+        let pays_foreign_bills = is_foreign && text_at(node, "Amt/EqvtAmt/CcyOfTrf") != self.currency;
         let named = || mentions.invoices.iter().filter_map(|it| Some((&it.1, self.bills.get(*it)?)));
         let purpose = match Vec::from_iter(&ids)[..] {
             [] if contacts.is_empty() && !pays_no_invoice && !has_a_code_for_no_invoice(node) => {
@@ -206,7 +208,7 @@ impl<'a> Reader<'a> {
             }
             [] => Purpose::Other,
             // No bill in another currency is in the book.
-            _ if is_foreign && !named().any(|(id, _)| ids.contains(id)) => Purpose::Other,
+            _ if pays_foreign_bills && !named().any(|(id, _)| ids.contains(id)) => Purpose::Other,
             [id] if !is_foreign => by_remittances(node, id, cents)
                 .or_else(|| self.by_text(&mentions, id, cents))
                 .map_or(Purpose::Unclear, Purpose::Bills),
