@@ -104,11 +104,44 @@ Noise between minutes is larger than most effects, so rivals took turns step by 
 
 A first try at the rush sent all firms from one machine, beside a rehearsal. That machine fell behind before any server failed, and saves took up to 112 s. It says nothing of the servers.
 
-## A pilot on seven machines
+## The night after them
 
-Each server had 4 cores, 100 Mbit/s and 31 ms to the others, with packets of up to 60,000 bytes. With `4108d83f`, a fresh `market` of 2,000 firms took **773 s,** and equalled its rehearsal.
+The same machines and market then ran `4108d83f`, with the same two failures at about the same points. **It had not ended when this was written.** Hosts differ from hour to hour, so one night each does not part their share from the code's.
+
+| Seconds from the first step | Before | After |
+|---|--:|--:|
+| Until the join is done | 329 | 222 |
+| Until the descent is done | 2,877 | 2,124 |
+
+Its descent had 1,458e9 gates for 1,600e9. [Gentler last steps](../interior-point/a-calmer-descent.md#the-end-of-a-full-size-night) have since added about 4% to that.
+
+## Pilots
+
+On emulated links of 30 ms and 100 Mbit/s, with four cores a server, a fresh `market` of 2,000 firms took **613 s,** where two had taken [771](a-pilot-in-13-minutes.md) on a busier machine. It equalled its rehearsal.
+The descent took 400 s, the sweeps 60 and the splitting 108. A member used 107 s of processor and 0.73 to 0.83 GB.
+
+On loopback, `99c87f67` and `4108d83f` took turns on 32 shared cores without AVX-512. All runs of a size cleared the same cents. The host grew quieter meanwhile, so the gain in time is within the old build's range.
+
+| Firms | Seconds: old | New | Processor seconds: old | New | Peak GB: old | New |
+|---|--:|--:|--:|--:|--:|--:|
+| 2,000 | 65.7, 69.0, 56.5 | 60.2, 54.7, 48.8 | 405, 430, 336 | 349, 321, 274 | 1.09 to 1.11 | 0.97 to 1.06 |
+| 15,000 | 270, 249, 214 | 217, 207, 179 | 3,502, 3,379, 2,954 | 2,802, 2,698, 2,337 | 2.25 to 2.36 | 2.06 to 2.13 |
+
+**On seven machines,** each server had 4 cores, 100 Mbit/s and 31 ms to the others, with packets of up to 60,000 bytes. With `4108d83f`, a fresh `market` of 2,000 firms took **773 s,** and equalled its rehearsal.
 The descent took 501 s, the sweeps 68 and the splitting 150. Its 27,962 trips need 432 s, and a member's 2.6 GB need 209.
 A member used a fifth of a core. It was sending in 57% of the samples, computing in 17%, and only waiting in 26%. Such a packet takes 4.8 ms at each end of such a link, which may be why [flights](../trips/flights.md) show no gain here. We did not run the old build on these machines.
+
+## Quality on the same code
+
+These are rehearsals with the final constants, on fresh seeds, against OR-Tools.
+
+| `tools/quality.py` | Result |
+|---|---|
+| `--suite ordinary thin --firms 6000 --seeds 6321` | 13 runs, no loss |
+| `--suite shapes scales --firms 3000 --seeds 6321` | 28 runs, of which one lost 1.5e-6 |
+| `--suite attacks --firms 1000 --seeds 6322`, on `market` and `nightly` | Honest firms kept 44% and 35% under `wavy-net`, **52% and 91% under `tied-ruler`, and 90% under `fed-ruler` on `market`.** The other 131 runs left them 99.92% or more. |
+
+The rulers had passed before, on other seeds. `99c87f67` leaves 97% on that draw of `tied-ruler`, so the weakness is not new, but it may have grown.
 
 ## What stands in the way
 
