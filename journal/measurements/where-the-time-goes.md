@@ -119,6 +119,7 @@ Its descent had 1,458e9 gates for 1,600e9. [Gentler last steps](../interior-poin
 
 On emulated links of 30 ms and 100 Mbit/s, with four cores a server, a fresh `market` of 2,000 firms took **613 s,** where two had taken [771](a-pilot-in-13-minutes.md) on a busier machine. It equalled its rehearsal.
 The descent took 400 s, the sweeps 60 and the splitting 108. A member used 107 s of processor and 0.73 to 0.83 GB.
+A second market, beside many rehearsals, took 627 s and equalled its own.
 
 On loopback, `99c87f67` and `4108d83f` took turns on 32 shared cores without AVX-512. All runs of a size cleared the same cents. The host grew quieter meanwhile, so the gain in time is within the old build's range.
 
