@@ -106,7 +106,8 @@ A first try at the rush sent all firms from one machine, beside a rehearsal. Tha
 
 ## The night after them
 
-The same machines and market then ran `4108d83f`, with the same two failures at about the same points. **It had not ended when this was written.** Hosts differ from hour to hour, so one night each does not part their share from the code's.
+The same machines and market then ran `4108d83f`, with the same two failures at about the same points. **It took 3,030 s, or 50.5 minutes,** and equalled its rehearsal and the optimum. The busiest server sent 385 GB, which need 26 minutes, so that is 1.9 times the limit.
+The host of server 4 took two cores from it, and it was spared in 157 of 1,002 steps. Hosts differ from hour to hour, so one night each does not part their share from the code's.
 
 | Seconds from the first step | Before | After |
 |---|--:|--:|
@@ -114,6 +115,28 @@ The same machines and market then ran `4108d83f`, with the same two failures at 
 | Until the descent is done | 2,877 | 2,124 |
 
 Its descent had 1,458e9 gates for 1,600e9. [Gentler last steps](../interior-point/a-calmer-descent.md#the-end-of-a-full-size-night) have since added about 4% to that.
+
+| Phase | Half done, s | All done, s | Last | Computing and sending | Computing only | Sending only | On disk | Waiting for peers | Cores: server; rest; stolen | MB/s | Disk busy |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| carry forward | 2.9 | 3.2 | 2 | 26% | 73% | 2% | 0% | 0% | 4.1; 0.4; 0.0 | 21 | 2% |
+| join | 221.2 | 221.4 | 2 | 56% | 23% | 15% | 0% | 7% | 3.0; 0.8; 0.2 | 133 | 2% |
+| pair netting | 231.7 | 231.9 | 2 | 75% | 17% | 6% | 0% | 3% | 3.8; 1.0; 0.1 | 165 | 2% |
+| descent | 2123.2 | 2123.4 | 2 | 72% | 5% | 17% | 0% | 6% | 2.5; 1.0; 0.5 | 136 | 2% |
+| settlement | 2323.1 | 2323.4 | 2 | 63% | 9% | 17% | 0% | 11% | 2.2; 0.9; 0.6 | 118 | 2% |
+| splitting | 2911.7 | 2911.9 | 2 | 63% | 11% | 18% | 0% | 8% | 2.6; 0.9; 0.5 | 116 | 2% |
+| rings | 2926.1 | 2926.3 | 2 | 50% | 9% | 28% | 0% | 13% | 2.1; 0.9; 0.3 | 127 | 1% |
+| distribution | 2950.3 | 2950.5 | 2 | 72% | 10% | 12% | 0% | 6% | 2.8; 0.8; 0.5 | 131 | 2% |
+| final check | 3004.4 | 3004.7 | 7 | 50% | 10% | 19% | 0% | 21% | 1.6; 0.5; 1.2 | 66 | 3% |
+
+| Server | Seconds in steps | Computing and sending | Computing only | Sending only | On disk | Waiting for peers | Cores: server; rest; stolen | MB/s | Disk busy | Peak GiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 2902 | 68% | 7% | 18% | 0% | 7% | 2.5; 0.9; 0.4 | 126 | 2% | 11.4 |
+| 2 | 2906 | 66% | 8% | 18% | 0% | 8% | 2.6; 1.0; 0.0 | 129 | 2% | 11.0 |
+| 3 | 2905 | 63% | 8% | 20% | 0% | 9% | 2.4; 0.9; 0.2 | 131 | 2% | 11.4 |
+| 4 | 1675 | 75% | 7% | 13% | 0% | 5% | 2.4; 0.7; 2.0 | 114 | 4% | 10.8 |
+| 5 | 1214 | 76% | 7% | 13% | 0% | 3% | 2.7; 0.8; 0.8 | 152 | 2% | 10.3 |
+| 6 | 1695 | 72% | 6% | 16% | 0% | 5% | 2.7; 1.0; 0.3 | 145 | 2% | 10.8 |
+| 7 | 1210 | 65% | 10% | 15% | 0% | 10% | 2.4; 0.9; 0.7 | 111 | 2% | 10.7 |
 
 ## Pilots
 
@@ -142,7 +165,8 @@ These are rehearsals with the final constants, on fresh seeds, against OR-Tools.
 | `--suite shapes scales --firms 3000 --seeds 6321` | 28 runs, of which one lost 1.5e-6 |
 | `--suite attacks --firms 1000 --seeds 6322`, on `market` and `nightly` | Honest firms kept 44% and 35% under `wavy-net`, **52% and 91% under `tied-ruler`, and 90% under `fed-ruler` on `market`.** The other 131 runs left them 99.92% or more. |
 
-The rulers had passed before, on other seeds. `99c87f67` leaves 97% on that draw of `tied-ruler`, so the weakness is not new, but it may have grown.
+The rulers had passed before, on other seeds. `99c87f67` leaves 97% on that draw of `tied-ruler`, so the weakness is not new. **But it has grown:** in six draws of each ruler on `market`, that one included, honest firms kept under 99% four times, and once with `99c87f67`.
+A fresh full-size `regions` cleared OR-Tools' optimum to the cent, with 1.99e12 gates.
 
 ## What stands in the way
 
