@@ -19,6 +19,7 @@ Each page's figures are those of the commit that it measured. [Performance](../.
 - [Old against new, at 2,000 and 40,000 firms](old-against-new.md)
 - [A pilot between cities in 13 minutes](a-pilot-in-13-minutes.md)
 - [Where a full-size night's time goes](where-the-time-goes.md)
+- [Nights on the final circuit](nights-on-the-final-circuit.md)
 
 ## The engine
 
