@@ -12,7 +12,7 @@
 
 To count the queues always would loosen every timetable, since a server's threads wait for each other. To count the others' use itself would give liars time whenever an honest host runs something at low priority.
 
-**Tests.** Those in `crates/runner/src/crowding.rs` cover the measuring. No test plays a crowded night, since that would measure speed.
+**Tests.** Those in `crates/runner/src/measure/crowding.rs` cover the measuring. No test plays a crowded night, since that would measure speed.
 
 **Cost.** On a crowded host, a member reads one small file for each thread ten times a second.
 

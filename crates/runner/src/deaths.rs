@@ -14,7 +14,7 @@ use gridlock_platform::clock;
 use gridlock_protocol::{RunId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::memory::MemoryNeed;
+use crate::measure::memory::MemoryNeed;
 
 const FILE: &str = "tries";
 const FIRST_PAUSE: Duration = Duration::from_mins(1);
@@ -125,7 +125,9 @@ mod tests {
     use gridlock_sharing::ServerId;
 
     use super::*;
-    use crate::{Config, HeldBook, Host, Middleware, Runner, host::POLL, memory::memory_bytes, testing};
+    use crate::{
+        Config, HeldBook, Host, Middleware, Runner, host::POLL, measure::memory::memory_bytes, testing,
+    };
 
     /// A server with too little memory, whose log waits for a committee.
     #[derive(Default)]

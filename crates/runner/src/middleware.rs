@@ -16,9 +16,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     circuit::{Circuit, Start},
-    crowding::Crowding,
     links::{Session, Wanted},
-    memory::MEMORY_LIMIT_BYTES,
+    measure::{crowding::Crowding, memory::MEMORY_LIMIT_BYTES},
 };
 
 /// Answers an authenticated peer's request for a file.

@@ -59,7 +59,8 @@ fn committee_with<T: Send>(
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
-        let mut links = crate::standalone::connect(port, members, channels, Some(1e8), &meter).unwrap();
+        let mut links =
+            crate::committee::standalone::connect(port, members, channels, Some(1e8), &meter).unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
@@ -224,7 +225,8 @@ fn members_with_five_lanes_measure_their_round_trips_to_all_four() {
 }
 
 fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool, Complaint> {
-    crate::agreement::agree_on_the_medians(control, [is_in_favour.into()]).map(|[median]| median != 0)
+    crate::committee::agreement::agree_on_the_medians(control, [is_in_favour.into()])
+        .map(|[median]| median != 0)
 }
 
 #[test]
@@ -250,7 +252,8 @@ fn three_members_carry_a_vote_and_one_who_splits_it_is_caught() {
 fn two_members_cannot_take_the_median_outside_the_other_votes() {
     let median = |votes: [u8; 5]| {
         committee(|me, links, _| {
-            crate::agreement::agree_on_the_medians(&mut links.control, [votes[me.index()]]).map(|[it]| it)
+            crate::committee::agreement::agree_on_the_medians(&mut links.control, [votes[me.index()]])
+                .map(|[it]| it)
         })
     };
     assert_eq!([[255, 41, 255, 40, 42], [0, 41, 0, 40, 42]].map(median), [[Ok(42); 5], [Ok(40); 5]]);

@@ -10,9 +10,9 @@ use super::{
     assignment::Assignment, capacities, findings::Reach, follower, placement::Placement, reach, site::Site,
 };
 use crate::{
+    committee::member::{MemberContext, computing},
     links::{Meter, TlsChannel},
-    member::{MemberContext, computing},
-    silences::NOISE,
+    measure::silences::NOISE,
 };
 
 /// Starts the other shards of an attempt, and lends `first` the first shard's way to them.

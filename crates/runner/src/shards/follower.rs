@@ -20,11 +20,11 @@ use gridlock_sharing::{HeldSeeds, ServerId};
 use super::{assignment::Assignment, line::BEAT, orders::Order, site::Site};
 use crate::{
     circuit::Start,
+    committee::party::{Distance, committee_of, complaint_of, tuning_of_a_shard},
     links::{Heartbeats, Links, Meter, Plan, Port, TlsTransport},
+    measure::silences::NOISE,
     middleware::Middleware,
-    party::{Distance, committee_of, complaint_of, tuning_of_a_shard},
-    shares,
-    silences::NOISE,
+    sealed::shares,
 };
 
 /// Counterparts get their assignments at different moments, and connect through ports that liars may be flooding.
@@ -163,7 +163,10 @@ mod tests {
     use gridlock_sharing::Seeds;
 
     use super::*;
-    use crate::{checkpoint::Sealer, links::tests::ports, shards::Leader, sparing::Sparing, standalone};
+    use crate::{
+        committee::standalone, links::tests::ports, measure::sparing::Sparing, sealed::checkpoint::Sealer,
+        shards::Leader,
+    };
 
     /// Three firms in a circle.
     fn night() -> (Job, Vec<u8>) {

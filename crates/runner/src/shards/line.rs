@@ -15,7 +15,7 @@ use gridlock_protocol::encode;
 use gridlock_rules::run::Complaint;
 use serde::{Deserialize, Serialize};
 
-use crate::{links::Messages, silences::Silences};
+use crate::{links::Messages, measure::silences::Silences};
 
 /// How often the machines of an attempt tell each other how they are.
 pub(super) const BEAT: Duration = Duration::from_millis(50);

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     circuit::{Circuit, Start},
+    committee::party::Distance,
     middleware::Middleware,
-    party::Distance,
 };
 
 /// What the first shard is about to do, in which the others have a part.

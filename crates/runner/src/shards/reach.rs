@@ -13,8 +13,8 @@ use super::{
     worker_links::{self, Machine},
 };
 use crate::{
+    committee::member::MemberContext,
     links::{ControlMessage, LONGEST_CALL, TlsChannel, longer_pause},
-    member::MemberContext,
 };
 
 /// Half of the least time that a committee has in hand.

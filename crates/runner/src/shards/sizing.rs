@@ -9,7 +9,7 @@ use gridlock_rules::run::{ActiveRun, MEMBERS, Servers};
 use gridlock_sharing::ServerId;
 
 use super::{capacity::Capacity, placement::shards_for};
-use crate::memory::{MemoryNeed, memory_bytes};
+use crate::measure::memory::{MemoryNeed, memory_bytes};
 
 /// One server's view of one run.
 pub(crate) struct Sizing {

@@ -12,7 +12,7 @@ use gridlock_sharing::ServerId;
 use super::calls::{Call, keep_calling};
 use crate::{
     links::{Hello, Messages, PROBE_PIECE_BYTES, Port, longer_pause},
-    silences::NOISE,
+    measure::silences::NOISE,
 };
 
 /// An operator, and the address of its worker unless its server is meant.
