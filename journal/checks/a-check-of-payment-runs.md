@@ -20,9 +20,9 @@ Each was reproduced first, and has a test.
 
 We first thought of writing an office's file only in the call that makes its run. That loses the file of a run which is made while a night has closed.
 
-## What remains
+## What remained
 
-Both have a test that is expected to fail.
+All three are [mended since](../offers/paying-once.md).
 
 - **A bill's second half.** The last export has 100, half is then paid outside, and a run pays the other 50. An export with 50 passes for the rest of a part payment. A true part payment has the same files.
 - **A second computer that was first used after a backup.** The restore loses its payment run. The first folder has never seen it, and sends the paid bills again.

@@ -33,7 +33,7 @@ The proposal is edited in place, so we need not know each bank's dialect. A dire
 
 ## The rest of a part payment
 
-It returns when the list stands at just that rest. We first asked no more, which was wrong. Of 1,000 with 400 set off, a run paid 400. Booking the setoff without saying so brought the line to the rest, and 600 was offered while the 400 were on their way. The list must now add up too, and a bill with a credit taken off needs `confirm`. A credit note of just the payment's amount, entered before the payment, still gives the same files.
+It returns when the list stands at just that rest. We first asked no more, which was wrong. Of 1,000 with 400 set off, a run paid 400. Booking the setoff without saying so brought the line to the rest, and 600 was offered while the 400 were on their way. The list must now add up too, and a bill with a credit taken off needs `confirm`. A credit note of just the payment's amount, entered before the payment, still gives the same files, so [the rest now waits for a person](paying-once.md#the-rest-of-a-part-payment).
 
 ## A month
 

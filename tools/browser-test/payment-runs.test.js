@@ -43,4 +43,13 @@ scene("a proposal's payees are asked about, and its amounts are lowered by the s
   await press(page, "#run-button");
   await page.see("since it is wholly set off");
   assert.deepEqual((await page.downloaded(() => press(page, "#run-outcome button"))).match(/[\d.]+(?=<\/InstdAmt)/g), ["900.00"]);
+
+  const anew = `<Document><CstmrCdtTrfInitn><PmtInf>${["900.00", "900.00", "5.00"].map((it) => transfer("Landlord", it, "Rent")).join("")}</PmtInf></CstmrCdtTrfInitn></Document>`;
+  await (await page.$("#run-file")).uploadFile(file("anew.xml", anew));
+  await press(page, "#run-button");
+  await page.see("Tick those that are to be paid all the same");
+  await press(page, "#run-repeats input");
+  await press(page, "#run-button");
+  await page.see("since another payment run may have it");
+  assert.deepEqual((await page.downloaded(() => press(page, "#run-outcome button"))).match(/[\d.]+(?=<\/InstdAmt)/g), ["900.00", "5.00"]);
 });

@@ -102,6 +102,7 @@ pub fn remedy(why: NoFigure) -> String {
         }
         NoFigure::PaidBefore | NoFigure::Withdrawn => "If it is open and undisputed, `confirm` it by its number".into(),
         NoFigure::Collected => "If that has failed, `pay` it by its number".into(),
+        NoFigure::CreditTaken => "Book the earlier payments, send your open invoices and make the proposal anew, or `pay` it by its number".into(),
         NoFigure::TooLate => "The next payment run can take it".into(),
     }
 }

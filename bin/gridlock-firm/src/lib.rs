@@ -31,6 +31,7 @@ mod payees;
 mod payment_run;
 mod process;
 mod reading;
+mod repeats;
 mod report;
 mod session;
 mod standing;

@@ -6,10 +6,12 @@ use std::collections::HashMap;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{
-    Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Severity, Source, one_line,
+    Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Severity, Source,
 };
 use gridlock_client::BillToPay;
-use gridlock_client::rules::{Key, NoFigure, NoTransfers, Paying, PaymentRun, Row, Transfer, Transfers};
+use gridlock_client::rules::{
+    Key, NetTransfer, NoFigure, NoTransfers, Paying, PaymentRun, Transfer, Transfers,
+};
 use gridlock_protocol::{Account, Digest, RunId, date_of, day_of};
 use jiff::civil::Date;
 use serde::Deserialize;
@@ -19,6 +21,7 @@ use crate::bills::{bills_in, name, remedy};
 use crate::failure::Failure;
 use crate::payees::{self, Accounts, Payees, iban};
 use crate::reading::{Given, short};
+use crate::repeats;
 use crate::report::count;
 use crate::session::Session;
 
@@ -31,6 +34,8 @@ pub struct Request {
     pub is_csv: bool,
     pub from: Option<String>,
     pub new_accounts: Vec<String>,
+    /// See [`repeats::other_transfers`].
+    pub again: Option<String>,
 }
 
 /// A request that has been read.
@@ -103,14 +108,10 @@ impl Plan {
         let sheet = session.firm.sheet()?;
 
         let made = sheet.payment_run(hash);
-        let is_in_another_run = |key| {
-            let transfer = sheet.rows.get(&key).and_then(Row::transfer);
-            transfer.is_some_and(|it| Some(it.run) != made.map(|it| it.number))
-        };
 
         let mut left_out = Vec::new();
         let (bills, form) = if let Some(source) = proposals.first() {
-            read_proposal(session, source, &payees, is_in_another_run, &mut left_out)?
+            read_proposal(session, source, &payees, &mut left_out)?
         } else if let Some(day) = request.due_by {
             let due = sheet
                 .due_by(day_of(day), hash)
@@ -130,19 +131,28 @@ impl Plan {
             );
             make_orders(session, &request, bills_in(&import)?, &payees, &mut left_out)?
         };
-        let booked_through = session.take_in_to_pay(&given, &import, request.booked_through)?;
-        let paying = Paying { request: Some(hash), ..BillToPay::paying(&bills, booked_through.map(RunId)) };
+        let mut paying = Paying { request: Some(hash), ..BillToPay::paying(&bills, None) };
+        if let Form::Proposal(proposal) = &form {
+            paying.net_transfers = proposal.transfers.iter().filter_map(as_net_transfer).collect();
+            paying.other_transfers = repeats::other_transfers(proposal, request.again.as_deref())?;
+            if made.is_none() && request.again.is_none() {
+                let others = &paying.other_transfers;
+                repeats::ask(proposal, others, sheet.other_transfers.repeats(others, session.firm.today()))?;
+            }
+        }
+        paying.booked = session.take_in_to_pay(&given, &import, request.booked_through)?.map(RunId);
         Ok(Self { paying, bills, form, left_out, was_made_before: made.is_some() })
     }
 
     /// Call it once its change is saved, and all runs that had closed by then are over.
     pub fn finish(self, session: &Session, account: &Account) -> Result<Written> {
         let Self { paying, bills, form, mut left_out, was_made_before } = self;
-        let Transfers { run, bills: mut transfers } =
+        let Transfers { run, bills: mut transfers, others } =
             session.firm.transfers(&paying, account)?.map_err(refusal)?;
         let amounts = transfers.iter().map(|it| it.map_or(0, |it| it.cents));
         let (file, amounts) = match form {
-            Form::Proposal(proposal) => {
+            Form::Proposal(mut proposal) => {
+                left_out.extend(repeats::keep_only(&mut proposal, &others));
                 let by_key =
                     HashMap::<Key, u64>::from_iter(paying.bills.iter().map(|it| it.key).zip(amounts));
                 let (file, amounts) = proposal.rewrite(|it| by_key[&as_bill(it).key()]);
@@ -234,29 +244,30 @@ fn as_bill(it: &ProposedBill) -> BillToPay {
     }
 }
 
+fn as_net_transfer(it: &gridlock_bookkeeping::Transfer) -> Option<NetTransfer> {
+    it.credits.first().map(|_| NetTransfer {
+        bills: it.bills().iter().map(|it| as_bill(it).key()).collect(),
+        credits: it.credits.iter().map(|it| (as_bill(it).key(), it.cents)).collect(),
+    })
+}
+
 fn read_proposal(
     session: &Session,
     source: &Source,
     payees: &Payees,
-    is_in_another_run: impl Fn(Key) -> bool,
     left_out: &mut Vec<Value>,
 ) -> Result<(Vec<BillToPay>, Form)> {
     let view = session.firm.view(None)?;
     let listed = Vec::from_iter(view.lines.iter().map(|it| (&it.invoice, it.left_cents)));
-    let mut proposal = Proposal::read(source, session.currency(), &listed, payees, &session.settings()?)
+    let proposal = Proposal::read(source, session.currency(), &listed, payees, &session.settings()?)
         .map_err(|finding| {
             Failure::new("findings", format!("nothing was taken out, so pay nothing. {finding}"))
         })?;
     let mut bills = Vec::new();
     let mut unknown = Vec::new();
-    for transfer in &mut proposal.transfers {
-        // That run may have taken its credits off too.
-        if transfer.lists_credits() && transfer.bills().iter().any(|it| is_in_another_run(as_bill(it).key()))
-        {
-            transfer.purpose = Purpose::Unclear;
-        }
+    for transfer in &proposal.transfers {
         match &transfer.purpose {
-            Purpose::Other => {}
+            Purpose::Other | Purpose::Repeated => {}
             Purpose::Bills(own) => bills.extend(own.iter().map(as_bill)),
             Purpose::UnknownPayee => unknown.push(transfer.payee.clone()),
             Purpose::Unclear => left_out.push(omission_of_unclear(transfer)),
@@ -349,9 +360,7 @@ fn omission(bill: &BillToPay, code: &str, why: &str) -> Value {
 fn omission_of_unclear(transfer: &gridlock_bookkeeping::Transfer) -> Value {
     let why = "its text and its amount do not show which bills it pays, or an earlier transfer has one of them. Send your \
                open invoices and repeat this, or `pay` those bills by their numbers";
-    let (amount, payee) = (Money::cents(transfer.cents), one_line(&transfer.payee));
-    let message =
-        format!("Left out: the transfer of {amount} to {payee} in line {}, since {why}.", transfer.line);
+    let message = format!("Left out: {}, since {why}.", repeats::name(transfer));
     json!({"line": transfer.line, "code": "unclear_transfer", "message": message})
 }
 

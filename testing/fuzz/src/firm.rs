@@ -194,7 +194,11 @@ fn changes() -> Vec<Change> {
             ..files
         }),
         Change::Withdraw(Which::only(key)),
-        Change::Pay(Paying { bills: vec![Bill { key, cents: Some(5) }], booked: None, request: Some(1) }),
+        Change::Pay(Paying {
+            bills: vec![Bill { key, cents: Some(5) }],
+            request: Some(1),
+            ..Paying::default()
+        }),
         Change::CancelPaymentRun(1),
         Change::DueWithin(Some(14)),
         Change::Confirm(Confirmation { open_cents: vec![(key, 5)], revision: 1, ..Confirmation::default() }),

@@ -151,15 +151,17 @@ class Firm:
         booked_through: int | None = None,
         from_account: str | None = None,
         new_account: str | None = None,
+        again: str | None = None,
     ) -> dict[str, Any]:
         """Takes bills out as `pay` does, and writes the file that is safe to give to the bank: `.xml` (pain.001) or `.csv`.
 
         The bills are those of a ledger's proposal or of a table, or all that are `due_by` a day. No amount is in two
         payment runs, and the same call gives the same file. The result has the `payment_run`'s number, its `bills`, and
-        what was `left_out`. It raises `nothing_to_pay` rather than write an empty file.
+        what was `left_out`. It raises `nothing_to_pay` rather than write an empty file. After `repeated_transfer`,
+        `again` says which of those are to be paid all the same: "none", "all", or their numbers, such as "2,5".
         """
         options = {"out": out, "due_by": due_by, "booked_through": booked_through, "from": from_account, "new_account": new_account}
-        report: dict[str, Any] = self.run("pay", *files, **options)
+        report: dict[str, Any] = self.run("pay", *files, again=again, **options)
         if any(it["code"] not in ("set_off", "credited") for it in report["left_out"]):
             _warn("some bills are not paid by this file: see `left_out` in the result of `payment_run`")
         return report

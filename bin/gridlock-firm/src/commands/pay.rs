@@ -55,6 +55,10 @@ pub struct Args {
     /// A supplier's new account, which you have checked with that supplier.
     #[arg(long, value_name = "IBAN", requires = "out")]
     new_account: Vec<String>,
+    /// Of a proposal's transfers that may have been paid already, those that are to be paid all the same: `none`,
+    /// `all`, or their numbers, such as 2,5.
+    #[arg(long, value_name = "WHICH", requires = "out")]
+    again: Option<String>,
     /// Say that the bank has not carried out this payment run, and never will.
     #[arg(long, value_name = "NUMBER", group = "which", conflicts_with_all = ["files", "counterparty", "out", "booked_through"])]
     cancel: Option<u32>,
@@ -180,6 +184,7 @@ async fn write_a_run(session: &Session, args: Args, path: &Path, out: &Output) -
         is_csv,
         from: args.from,
         new_accounts: args.new_account,
+        again: args.again,
     };
     let given = given(args.files)?.unwrap_or_default();
     // Another computer may have sent bills, or made this run.

@@ -50,7 +50,7 @@ impl Order {
         Ok(Paying {
             bills: vec![Bill { key: Key::of(&self.invoice), cents }],
             booked: self.booked_through,
-            request: None,
+            ..Paying::default()
         })
     }
 }

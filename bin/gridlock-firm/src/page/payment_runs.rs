@@ -56,7 +56,11 @@ impl App {
             Ok(session.firm.enqueue(Change::Pay(paying))?)
         });
         match started.await.map_err(|error| (failure::as_json(&error), error)) {
-            Err((report, _)) if report["unknown_payees"].is_array() => return Ok(report),
+            Err((report, _))
+                if ["unknown_payees", "repeated_transfers"].iter().any(|it| report[it].is_array()) =>
+            {
+                return Ok(report);
+            }
             started => started.map_err(|it| it.1)?,
         };
         self.progress.subscribe().wait_for(|it| !it.is_sending).await?;

@@ -314,17 +314,22 @@ fn the_bills_of_a_cancelled_run_return_with_newer_files_or_go_into_the_next() {
 }
 
 #[test]
-fn the_rest_of_a_part_payment_returns_once_the_list_stands_at_it() {
+fn the_rest_of_a_part_payment_waits_for_its_amount_once_the_list_has_fallen_to_it() {
     let a = after_a_setoff();
     propose(&a, "M", &[("Bravo", "100.00", "RE4")]);
     a.run(BY_PROPOSAL);
-    for (euros, offered) in [(300, 0), (290, 0), (200, 200)] {
-        a.send_booked(1, &format!("RE1=600 RE3=70 RE4={euros}"));
-        assert_eq!(a.offered("RE4"), offered);
+    for (euros, code) in [(300, "paid"), (290, "paid"), (200, "does_not_add_up")] {
+        let sent = a.send_booked(1, &format!("RE1=600 RE3=70 RE4={euros}"));
+        assert_eq!((a.offered("RE4"), sent["held_back"][0]["code"].as_str()), (0, Some(code)));
     }
+    a.run("confirm --all");
+    assert_eq!(a.offered("RE4"), 0);
     assert_eq!(a.error_of(BY_PROPOSAL), "payment_run_outdated");
-    a.run(&due_by(&a, 0));
-    assert_eq!(lines(&a), "RE1=600 RE3=70 RE4=200");
+    assert_eq!(left_out(&a.run(&due_by(&a, 0))), "RE4:in_payment_run");
+    a.confirm_open("RE4", 200);
+    assert_eq!(a.offered("RE4"), 200);
+    a.run(&due_by(&a, 1));
+    assert_eq!(lines(&a), "RE4=200");
 }
 
 #[test]
@@ -378,7 +383,7 @@ fn a_changed_proposal_does_not_take_that_credit_again() {
     let (a, _, text) = after_a_proposal_with_a_credit();
     assert_eq!(a.run(BY_PROPOSAL)["is_repeated"], true);
     propose(&a, "M2", &[("Bravo", "1045.00", &(text + &document("CINV", "RE2", "RmtdAmt", "70.00")))]);
-    assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), ":unclear_transfer");
+    assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE1:in_payment_run RE2:credit_taken");
     assert_eq!(transfers(&a), "975");
 }
 
@@ -389,19 +394,111 @@ fn nor_does_a_run_by_the_day() {
     assert_eq!(lines(&a), "RE2=70");
 }
 
-/// The book does not keep which credits a proposal has listed.
+/// Proposes to pay so many euros of a bill less so many of the credit G1, and gives what is left out.
+fn net_of_g1(a: &Desk, number: &str, euros: u64, credit: u64) -> String {
+    let text = document("CINV", number, "RmtdAmt", &format!("{euros}.00"))
+        + &document("CREN", "G1", "CdtNoteAmt", &format!("{credit}.00"));
+    propose(a, number, &[("Bravo", &format!("{}.00", euros - credit), &text)]);
+    left_out(&a.attempt(BY_PROPOSAL)[0])
+}
+
 #[test]
-#[should_panic(expected = "known bug: a proposal takes a credit again if it lists it with other bills")]
 fn nor_does_a_proposal_with_other_bills() {
     let (a, ..) = after_a_proposal_with_a_credit();
-    let text = document("CINV", "RE2", "RmtdAmt", "70.00") + &document("CREN", "G1", "CdtNoteAmt", "25.00");
-    propose(&a, "M2", &[("Bravo", "45.00", &text)]);
-    a.attempt(BY_PROPOSAL);
-    assert_ne!(
-        transfers(&a),
-        "45",
-        "known bug: a proposal takes a credit again if it lists it with other bills"
-    );
+    let laptop = a.another("laptop");
+    laptop.run("contact Bravo B");
+    assert_eq!(net_of_g1(&laptop, "RE2", 70, 25), "RE2:credit_taken");
+    propose(&a, "M3", &[("Bravo", "45.00", "RE2 less G1")]);
+    assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE2:credit_taken");
+    a.send("RE2=70");
+    assert_eq!(a.offer(), "RE2=70");
+    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["RE2:credit_taken", "975"]);
+    a.run("pay --cancel 1");
+    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["", "45"]);
+}
+
+#[test]
+fn nor_does_a_proposal_after_a_run_by_the_day_or_by_a_table() {
+    for table in [None, Some("RE1=975"), Some("RE1=955")] {
+        let a = Desk::new();
+        a.run("contact Bravo B");
+        a.send(&format!("RE1=1000 RE2=70@{} G1=-25", a.date(1)));
+        table.inspect(|rows| a.export("to-pay.csv", rows));
+        a.run(&table.map_or(due_by(&a, 0), |_| "pay to-pay.csv --out run.csv".into()));
+        assert_eq!(net_of_g1(&a, "RE2", 70, 25), "RE2:credit_taken", "{table:?}");
+    }
+}
+
+#[test]
+fn what_a_run_leaves_of_a_credit_can_be_taken_by_the_next() {
+    let a = Desk::new().with_a_sale();
+    a.run("contact Bravo B");
+    a.send("RE1=500 RE2=70 RE3=80 RE4=90 G1=-25");
+    a.night("RE1=500");
+    assert_eq!(net_of_g1(&a, "RE1", 500, 25), "RE1:set_off");
+    assert_eq!([net_of_g1(&a, "RE2", 70, 10), transfers(&a)], ["", "60"]);
+    assert_eq!(net_of_g1(&a, "RE3", 80, 16), "RE3:credit_taken");
+    assert_eq!([net_of_g1(&a, "RE3", 80, 15), transfers(&a)], ["", "65"]);
+    assert_eq!(net_of_g1(&a, "RE4", 90, 1), "RE4:credit_taken");
+}
+
+#[test]
+fn a_transfer_to_a_non_member_is_in_no_second_run_unless_the_firm_says_so() {
+    let a = after_a_setoff();
+    let laptop = a.another("laptop");
+    laptop.run("contact Bravo B");
+    laptop.run("contact Landlord --not-a-member");
+    let [rent, repair] = [("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Bill 7001")];
+    propose(&a, "M1", &[rent, repair]);
+    assert_eq!((a.run(BY_PROPOSAL)["payment_run"].as_u64(), &*transfers(&a)), (Some(1), "900 40"));
+
+    propose(&a, "M2", &[("Bravo", "70.00", "RE3"), rent, repair, ("Landlord", "5.00", "Bill 7002")]);
+    let asked = laptop.attempt(BY_PROPOSAL).pop().unwrap();
+    let numbers = asked["repeated_transfers"].as_array().unwrap().iter().map(|it| &it["number"]);
+    assert_eq!(Vec::from_iter(numbers), [2, 3]);
+    assert_eq!((&asked["error"]["code"], a.offered("RE3")), (&"repeated_transfer".into(), 70));
+    assert_eq!(laptop.error_of(&format!("{BY_PROPOSAL} --again 5")), "usage");
+    for (desk, answer) in [(&laptop, "--again 2"), (&a, ""), (&a, "--again all"), (&a, "--again none")] {
+        let report = desk.run(&format!("{BY_PROPOSAL} {answer}"));
+        assert_eq!([transfers(&a), left_out(&report)], ["70 900 5", ":repeated_transfer"], "{answer}");
+    }
+
+    propose(&a, "M3", &[repair]);
+    assert_eq!(a.error_of(&format!("{BY_PROPOSAL} --again none")), "nothing_to_pay");
+    a.run("pay --cancel 1");
+    a.run(BY_PROPOSAL);
+    assert_eq!(transfers(&a), "40");
+}
+
+#[test]
+fn a_month_later_only_its_numbers_make_such_a_transfer_a_repeat() {
+    let a = after_a_setoff();
+    propose(&a, "M1", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7001")]);
+    a.run(BY_PROPOSAL);
+    a.quiet_nights(28);
+    propose(&a, "M2", &[("Landlord", "45.00", "Customer 5500, bills 7001, 7002")]);
+    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
+    propose(&a, "M3", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7002")]);
+    a.run(BY_PROPOSAL);
+    assert_eq!(transfers(&a), "900 40");
+}
+
+#[test]
+fn transfers_for_which_the_book_has_no_room_are_asked_about_and_push_nothing_out() {
+    let a = Desk::new();
+    a.write("open.csv", "side,counterparty,name,number,amount\npayable,B,Old Mill,RE1,70.00\n");
+    a.run("send open.csv");
+    a.run("contact Landlord --not-a-member");
+    let bills = Vec::from_iter((10_000..14_000).map(|it| [format!("{it}.00"), format!("Bill {it}")]));
+    let all = Vec::from_iter(bills.iter().map(|[euros, text]| ("Landlord", &**euros, &**text)));
+    propose(&a, "M1", &all);
+    for _ in 0..2 {
+        assert_eq!(a.run(BY_PROPOSAL)["transfers"], 4000);
+    }
+    propose(&a, "M2", &[all[0], ("Old Mill", "70.00", "RE1")]);
+    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
+    a.run(&format!("{BY_PROPOSAL} --again none"));
+    assert_eq!(transfers(&a), "70");
 }
 
 #[test]
@@ -431,16 +528,20 @@ fn nor_by_files_that_newer_ones_have_overtaken() {
     assert_eq!(lines(&a), "2=50");
 }
 
-/// The first half was paid after the last export, and the run's payment is not booked yet.
+/// The first half was paid or credited after the last export, and the run's payment is not booked yet.
 #[test]
-#[should_panic(expected = "known bug: a bill's second half passes for the rest of a part payment")]
 fn the_second_half_of_a_bill_is_paid_once() {
     let a = Desk::new();
     a.send("1=100");
     a.export("to-pay.csv", "1=50");
     a.run("pay to-pay.csv --out run.csv");
     a.send("1=50");
-    assert_eq!(a.offer(), "", "known bug: a bill's second half passes for the rest of a part payment");
+    a.run("confirm --all");
+    assert_eq!([a.offer(), a.error_of(&due_by(&a, 0))], ["", "nothing_to_pay"]);
+    assert_eq!(
+        a.attempt("pay --counterparty B --number 1 --open 50")[0]["bills"][0]["code"],
+        "in_payment_run"
+    );
 }
 
 #[test]

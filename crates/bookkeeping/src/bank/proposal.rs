@@ -10,7 +10,7 @@ use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use roxmltree::Node;
 
 use super::camt::texts;
-use super::purpose::{Mentions, NO_INVOICE_CODES};
+use super::purpose::{Mentions, NO_INVOICE_CODES, numbers_in};
 use crate::partners::Partners;
 use crate::record::{Clues, Identity, identity};
 use crate::settings::key;
@@ -41,17 +41,20 @@ pub struct Transfer {
     pub cents: u64,
     /// What it is for.
     pub purpose: Purpose,
+    /// The credits that it takes off its bills.
+    pub credits: Vec<ProposedBill>,
+    /// Its payee's names and account, normalised.
+    pub payee_keys: Vec<String>,
+    /// All that it tells its payee, normalised.
+    pub text: String,
+    /// The words of that which may be the numbers of documents.
+    pub numbers: BTreeSet<String>,
 }
 
 impl Transfer {
     /// None, unless it shows which it pays.
     pub fn bills(&self) -> &[ProposedBill] {
         if let Purpose::Bills(bills) = &self.purpose { bills } else { &[] }
-    }
-
-    /// Whether its bills come to more than its amount.
-    pub fn lists_credits(&self) -> bool {
-        self.bills().iter().map(|it| u128::from(it.cents)).sum::<u128>() > self.cents.into()
     }
 }
 
@@ -60,6 +63,8 @@ impl Transfer {
 pub enum Purpose {
     /// Nothing that can be set off, so it passes unchanged.
     Other,
+    /// The same, but it may have been paid already, so it is left out.
+    Repeated,
     /// These bills, less any credits that it lists.
     Bills(Vec<ProposedBill>),
     /// It may be for bills in the book, and does not show for which.
@@ -68,7 +73,7 @@ pub enum Purpose {
     UnknownPayee,
 }
 
-/// What a transfer has for one bill.
+/// What a transfer has for one bill, or one credit.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ProposedBill {
     /// The supplier's id, normalised.
@@ -198,6 +203,7 @@ impl<'a> Reader<'a> {
         // An equivalent amount is in the currency of the payer's account, and the payee gets another.
         let pays_foreign_bills = is_foreign && text_at(node, "Amt/EqvtAmt/CcyOfTrf") != self.currency;
         let named = || mentions.invoices.iter().filter_map(|it| Some((&it.1, self.bills.get(*it)?)));
+        let mut credits = Vec::new();
         let purpose = match Vec::from_iter(&ids)[..] {
             [] if contacts.is_empty() && !pays_no_invoice && !has_a_code_for_no_invoice(node) => {
                 Purpose::UnknownPayee
@@ -210,11 +216,24 @@ impl<'a> Reader<'a> {
             // No bill in another currency is in the book.
             _ if pays_foreign_bills && !named().any(|(id, _)| ids.contains(id)) => Purpose::Other,
             [id] if !is_foreign => by_remittances(node, id, cents)
+                .map(|[bills, listed]| {
+                    credits = listed;
+                    bills
+                })
                 .or_else(|| self.by_text(&mentions, id, cents))
                 .map_or(Purpose::Unclear, Purpose::Bills),
             _ => Purpose::Unclear,
         };
-        Ok(Transfer { line, payee, cents, purpose })
+        Ok(Transfer {
+            line,
+            payee,
+            cents,
+            purpose,
+            credits,
+            payee_keys: names.iter().map(|it| key(it)).filter(|it| !it.is_empty()).collect(),
+            text: key(&texts.concat()),
+            numbers: texts.iter().flat_map(|it| numbers_in(it)).collect(),
+        })
     }
 
     /// The bills that its text names, if their amounts bear that out.
@@ -259,27 +278,35 @@ fn has_a_code_for_no_invoice(node: Node) -> bool {
     CODES.iter().any(|path| NO_INVOICE_CODES.has_exactly(&text_at(node, path)))
 }
 
-/// The bills of its structured remittances, if each has one document and they add up.
-fn by_remittances(transfer: Node, id: &str, total: u64) -> Option<Vec<ProposedBill>> {
+/// The bills and the credits of its structured remittances, if each has one document and they add up.
+fn by_remittances(transfer: Node, id: &str, total: u64) -> Option<[Vec<ProposedBill>; 2]> {
     let remittances = select(transfer, "RmtInf/Strd");
     let mut bills = Vec::new();
+    let mut credits = Vec::new();
     let mut balance = 0_i128;
     for (place, &remittance) in remittances.iter().enumerate() {
         let [number] = select(remittance, "RfrdDocInf/Nb")[..] else { return None };
         let amount =
             |name| u64::try_from(cents(select(remittance, &format!("RfrdDocAmt/{name}")).pop()?).ok()?).ok();
+        let number = plain_number(&text(number)).into_owned();
+        let proposed = |number, cents| ProposedBill {
+            counterparty: id.to_owned(),
+            number,
+            cents,
+            remittance: Some(place),
+        };
         if text_at(remittance, "RfrdDocInf/Tp/CdOrPrtry/Cd") == "CREN" {
-            balance -= i128::from(amount("CdtNoteAmt").or(amount("RmtdAmt"))?);
+            let cents = amount("CdtNoteAmt").or(amount("RmtdAmt"))?;
+            balance -= i128::from(cents);
+            credits.push(proposed(number, cents));
             continue;
         }
         let cents =
             amount("RmtdAmt").or((remittances.len() == 1).then_some(total)).or(amount("DuePyblAmt"))?;
-        let number =
-            Some(plain_number(&text(number)).into_owned()).filter(|it| !normalise_number(it).is_empty())?;
         balance += i128::from(cents);
-        bills.push(ProposedBill { counterparty: id.to_owned(), number, cents, remittance: Some(place) });
+        bills.push(proposed(Some(number).filter(|it| !normalise_number(it).is_empty())?, cents));
     }
-    (!bills.is_empty() && balance == total.into()).then_some(bills)
+    (!bills.is_empty() && balance == total.into()).then_some([bills, credits])
 }
 
 /// Stretches of a text, each with what takes its place. One that lies within another is void.
@@ -308,7 +335,7 @@ impl Edits {
         let mut cents = transfer.cents;
         match &transfer.purpose {
             Purpose::Other => {}
-            Purpose::Unclear | Purpose::UnknownPayee => cents = 0,
+            Purpose::Repeated | Purpose::Unclear | Purpose::UnknownPayee => cents = 0,
             Purpose::Bills(bills) => {
                 let remittances = select(node, "RmtInf/Strd");
                 for (bill, left) in

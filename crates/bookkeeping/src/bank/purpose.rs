@@ -50,11 +50,16 @@ impl<'a> Mentions<'a> {
                     found.firms.extend(partners.named(stretch).chain(partners.with_account(stretch)));
                 }
             });
-            let words = text.split([' ', ',', ';', '\n']).filter(|it| it.contains(char::is_numeric));
-            found.words.extend(words.filter(|it| is_telling(it)).map(normalise_number));
+            found.words.extend(numbers_in(text));
         }
         found
     }
+}
+
+/// Each word that may be the number of an invoice, normalised.
+pub(super) fn numbers_in(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split([' ', ',', ';', '\n']).filter(|it| it.contains(char::is_numeric));
+    words.filter(|it| is_telling(it)).map(normalise_number)
 }
 
 /// A reference that a known invoice asks for is that one's, even if later invoices ask for it too.

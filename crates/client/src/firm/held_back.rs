@@ -102,6 +102,11 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             f,
             "may have gone through `pay` before you sent it. Your book cannot keep the details of all such bills"
         ),
+        Doubt::RestOfARun(run) => write!(
+            f,
+            "was paid in part by payment run {run}, and your export shows less since. That may be another payment, a \
+             credit or a setoff: see that the run's payment is taken off"
+        ),
         Doubt::Note { day, cents } => write!(
             f,
             "may be credited or billed anew: a credit note or correction of {}{} fits no open invoice with that firm. \

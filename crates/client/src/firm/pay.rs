@@ -60,7 +60,7 @@ impl BillToPay {
     /// The change that takes these out. `booked_through` is the last run whose setoffs their amounts show.
     pub fn paying(bills: &[Self], booked_through: Option<RunId>) -> Paying {
         let bills = bills.iter().map(|it| Bill { key: it.key(), cents: it.amount_cents }).collect();
-        Paying { bills, booked: booked_through, request: None }
+        Paying { bills, booked: booked_through, ..Paying::default() }
     }
 }
 

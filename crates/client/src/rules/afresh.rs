@@ -3,7 +3,7 @@
 use gridlock_book::{Day, MAX_AMOUNT_CENTS, Padding};
 use gridlock_protocol::RunId;
 
-use super::{Closed, Doubt, EInvoice, Moment, OFFER_DAYS, Peak, Sheet, lists::by_account};
+use super::{Closed, Doubt, EInvoice, Moment, OFFER_DAYS, Peak, Sheet, TakenCredit, lists::by_account};
 use crate::Choices;
 
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
@@ -17,6 +17,7 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool,
         marks_lost_on: lacks_marks.then_some(noticed.day),
         ..Sheet::default()
     };
+    sheet.other_transfers.lose_through(sheet.marks_lost_on);
     let mut room = Peak::default();
     for other in at_hand {
         sheet.restrict_by(&other, noticed.day);
@@ -69,6 +70,14 @@ impl Sheet {
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
         }
+        self.other_transfers.add_all(&other.other_transfers, today);
+        self.taken_credits.extend(other.taken_credits.iter().map(|&it| TakenCredit {
+            run: 0,
+            day: it.day.min(today),
+            ..it
+        }));
+        self.taken_credits.sort_by_key(|it| (it.day, it.key, it.rest_cents));
+        self.taken_credits.dedup();
         self.quoted.add_all(&other.quoted, today);
         for (&(scope, _), stop) in &other.stops {
             self.add_stop(scope, stop.as_of(today));

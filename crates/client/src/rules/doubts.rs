@@ -13,6 +13,8 @@ use super::{Facts, Key, Row};
 pub enum Doubt {
     /// It went through `pay` before any file had it, or may have. Only a word on its own number ends that.
     WentThroughPay,
+    /// This payment run has paid a part of it, and its list has fallen to the rest.
+    RestOfARun(u32),
     /// A credit note or a correction did not fit.
     Note {
         /// Its date.
@@ -76,18 +78,22 @@ impl Doubt {
     /// Whether the amount itself is in doubt, as of a debt that is billed anew without its setoffs. Then
     /// a person must say what is open.
     pub fn needs_open(self) -> bool {
-        matches!(self, Self::WentThroughPay | Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince)
+        self.is_of_pay() || matches!(self, Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince)
+    }
+
+    /// Only a word on its own number ends those.
+    pub(super) fn is_of_pay(self) -> bool {
+        matches!(self, Self::WentThroughPay | Self::RestOfARun(_))
     }
 
     /// Whether it comes from outside its list, so that a later list ends it.
     pub(super) fn is_of_evidence(self) -> bool {
-        (self.needs_open() && self != Self::WentThroughPay)
-            || matches!(self, Self::Payment { .. } | Self::Unread(_))
+        (self.needs_open() && !self.is_of_pay()) || matches!(self, Self::Payment { .. } | Self::Unread(_))
     }
 
     /// To say that a list is up to date says nothing of what is not understood, or lies beside it.
     pub(super) fn ends_by_a_list_as_stated(self) -> bool {
-        !self.is_of_evidence() && !matches!(self, Self::UnclearRow | Self::WentThroughPay)
+        !self.is_of_evidence() && !self.is_of_pay() && self != Self::UnclearRow
     }
 }
 

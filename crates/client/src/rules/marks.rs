@@ -175,7 +175,7 @@ impl Sheet {
             if !is_only_in_doubt {
                 row.is_withdrawn = false;
                 row.paid.take_if(|_| which.is_by_number());
-                row.doubts.retain(|&it| it != Doubt::WentThroughPay || !which.is_by_number());
+                row.doubts.retain(|it| !it.is_of_pay() || !which.is_by_number());
                 row.closed.take_if(can_reopen);
                 row.lowest_cents = None;
             }

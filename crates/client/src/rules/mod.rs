@@ -18,7 +18,7 @@
 //! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence`, `seen`, `quoted` |
 //! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
-//! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. No amount is in two payment runs. | `paying`, `outdating`, `payment_runs` |
+//! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. No amount is in two payment runs. | `paying`, `outdating`, `payment_runs`, `taken_credits`, `other_transfers` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
 //!
@@ -41,6 +41,7 @@ mod forgetting;
 mod lists;
 mod marks;
 mod offer;
+mod other_transfers;
 mod outdating;
 mod paying;
 mod payment_runs;
@@ -51,6 +52,7 @@ mod renaming;
 mod room;
 mod seen;
 mod sheet;
+mod taken_credits;
 mod twins;
 
 pub use self::{
@@ -65,11 +67,13 @@ pub use self::{
     evidence::Stop,
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Hold, Offer, Offered, Reason, Refund, offer},
+    other_transfers::{Likeness, OtherTransfer, OtherTransfers, Repeat},
     paying::{Bill, Figure, NoFigure, Paid, Paying, Transfer, Way},
     payment_runs::{NoTransfers, PaymentRun, Transfers},
     quoted::Quoted,
     seen::Seen,
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
+    taken_credits::{NetTransfer, TakenCredit},
 };
 pub(crate) use self::{room::Room, sheet::parse_day};
 

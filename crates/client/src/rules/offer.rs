@@ -225,7 +225,7 @@ impl<'a> Reckoning<'a> {
 
         let last_day = sheet.choices.last_day(row);
         let (reason, run) = match (row.closed, doubt) {
-            _ if row.paid.is_some() => (Reason::Paid, RunId(0)),
+            _ if row.paid.is_some() && !row.waits_as_a_rest() => (Reason::Paid, RunId(0)),
             _ if row.is_withdrawn => (Reason::Withdrawn, RunId(0)),
             (Some(Closed::Credited { .. }), _) => (Reason::Credited, RunId(0)),
             (Some(_), _) => (Reason::Closed, RunId(0)),

@@ -35,7 +35,7 @@ impl Sheet {
             }
             paid.figure.take_if(|_| !now.doubts.is_subset(&before.doubts));
         }
-        self.reopen_the_rests(facts);
+        self.ask_about_the_rests(facts);
         outcome
     }
 

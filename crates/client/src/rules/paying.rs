@@ -12,7 +12,7 @@ use gridlock_book::{Day, Side};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Facts, Key, Outcome, Row, Sheet};
+use super::{Doubt, Facts, Key, NetTransfer, OtherTransfer, Outcome, Row, Sheet};
 
 /// See [`Change::Pay`](super::Change::Pay).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +23,10 @@ pub struct Paying {
     pub booked: Option<RunId>,
     /// If they are for a [payment run](super::PaymentRun), a hash of what the firm has asked for.
     pub request: Option<u64>,
+    /// Those of its proposal that list credits.
+    pub net_transfers: Vec<NetTransfer>,
+    /// Those that pay no bill of the book.
+    pub other_transfers: Vec<OtherTransfer>,
 }
 
 /// One of those.
@@ -150,6 +154,9 @@ pub enum NoFigure {
     /// For a payment run: its supplier collects it.
     #[error("its e-invoice says that it is collected by direct debit")]
     Collected,
+    /// For a payment run: its transfer is net of a credit that is spent, or may be.
+    #[error("its transfer takes off a credit that another transfer has taken, or may have")]
+    CreditTaken,
     /// For a payment run that is repeated: it had no figure then.
     #[error("it had no figure when this payment run was made")]
     TooLate,
@@ -180,6 +187,7 @@ impl NoFigure {
             Self::PaidBefore => "paid_before",
             Self::Withdrawn => "withdrawn",
             Self::Collected => "direct_debit",
+            Self::CreditTaken => "credit_taken",
             Self::TooLate => "too_late",
             Self::AboveRemainder { .. } => "above_remainder",
         }

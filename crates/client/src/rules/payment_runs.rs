@@ -3,14 +3,14 @@
 //! A run is *made* by the first book in which no bill of its request waits for anything. From then on that request gets
 //! the same transfers or none. `journal/offers/a-payment-run.md` has the reasons.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 use gridlock_book::{Day, Side};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bill, Closed, Doubt, Facts, Figure, Key, NoFigure, OFFER_DAYS, Outcome, Paying, Rejection, Row, Sheet,
-    Trace, Transfer, Way, parse_day,
+    Bill, Closed, Doubt, Facts, Figure, NoFigure, OFFER_DAYS, Outcome, Paying, Rejection, Row, Sheet, Trace,
+    Transfer, Way, other_transfers, parse_day,
 };
 
 /// So many can be repeated. The bills of earlier ones keep their marks.
@@ -27,15 +27,19 @@ pub struct PaymentRun {
     pub day: Day,
     /// How many bills it has.
     pub bills: usize,
+    /// Tells which [other transfers](Paying::other_transfers) it has.
+    pub others_digest: u32,
 }
 
 /// What a request comes to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transfers {
-    /// Unless none of its bills has anything to pay.
+    /// Unless it has nothing to pay.
     pub run: Option<PaymentRun>,
     /// For each bill, what is paid on it, or why it is left out.
     pub bills: Vec<Result<Transfer, NoFigure>>,
+    /// The [places](super::OtherTransfer::place) of the other transfers that pass.
+    pub others: BTreeSet<usize>,
 }
 
 /// Why a request gets no file.
@@ -72,7 +76,8 @@ impl Sheet {
             let is_settled =
                 matches!(row.closed, Some(Closed::Paid | Closed::Gone | Closed::Credited { is_whole: true }))
                     || row.paid.is_some_and(|it| it.way != Way::Reserved || it.figure.is_some());
-            !is_settled && row.pay_day.or(due).or(row.issued()).is_none_or(|due| due <= day)
+            (!is_settled || row.waits_as_a_rest())
+                && row.pay_day.or(due).or(row.issued()).is_none_or(|due| due <= day)
         };
         let is_meant = |row: &Row| {
             is_due(row) || made.zip(row.transfer()).is_some_and(|(made, it)| made.number == it.run)
@@ -95,14 +100,17 @@ impl Sheet {
         }
         let free =
             paying.bills.iter().zip(self.why_each_is_in_no_run(paying, facts)).filter(|it| it.1.is_none());
-        let paying = Paying { bills: free.map(|it| *it.0).collect(), ..*paying };
+        let paying = Paying { bills: free.map(|it| *it.0).collect(), ..paying.clone() };
         let figures = self.take_out_to_pay(&paying, facts);
         if is_late || figures.iter().any(|it| it.is_err_and(NoFigure::holds_up_a_run)) {
             return Ok(paying.bills.len());
         }
+        let day = facts.now.day;
+        let others = self.other_transfers.passing(&paying.other_transfers, day);
+        let others_digest = other_transfers::digest(&others);
         let mut run =
-            PaymentRun { number: self.payment_runs_made + 1, request, day: facts.now.day, bills: 0 };
-        let mut credits = self.credits_to_take_off();
+            PaymentRun { number: self.payment_runs_made + 1, request, day, bills: 0, others_digest };
+        let mut credits = self.credits_to_take_off(day);
         for (bill, cents) in paying.bills.iter().zip(figures) {
             let Ok(cents) = cents else { continue };
             // An amount that the firm gives has its credits already.
@@ -120,7 +128,9 @@ impl Sheet {
                 run.bills += 1;
             }
         }
-        if run.bills > 0 {
+        if run.bills > 0 || !others.is_empty() {
+            self.note_taken_credits(run.number, &paying, facts);
+            self.other_transfers.note(run.number, &others, day);
             self.payment_runs_made = run.number;
             self.payment_runs.push(run);
             self.payment_runs.drain(..self.payment_runs.len().saturating_sub(RUNS_KEPT));
@@ -149,15 +159,18 @@ impl Sheet {
             .zip(self.why_each_is_in_no_run(paying, facts))
             .zip(self.figures(paying, facts));
         let bills = Vec::from_iter(all.map(verdict));
-        match run {
-            Some(run) if bills.iter().flatten().filter(|it| it.run == run.number).count() != run.bills => {
-                Err(NoTransfers::Outdated(run))
-            }
-            None if let Some(why) = bills.iter().filter_map(|it| it.err()).find(|it| it.holds_up_a_run()) => {
-                Err(NoTransfers::Waits(why))
-            }
-            _ => Ok(Transfers { run, bills }),
-        }
+        let Some(run) = run else {
+            let others = self.other_transfers.passing(&paying.other_transfers, facts.now.day);
+            let why = bills.iter().filter_map(|it| it.err()).find(|it| it.holds_up_a_run());
+            return match why.or(others.first().map(|_| NoFigure::NotSaved)) {
+                Some(why) => Err(NoTransfers::Waits(why)),
+                None => Ok(Transfers { run, bills, others: BTreeSet::new() }),
+            };
+        };
+        let has_its_bills = bills.iter().flatten().filter(|it| it.run == run.number).count() == run.bills;
+        let others = self.other_transfers.passed_by(run.number, run.others_digest, &paying.other_transfers);
+        let others = others.filter(|_| has_its_bills).ok_or(NoTransfers::Outdated(run))?;
+        Ok(Transfers { run: Some(run), bills, others: others.iter().map(|it| it.place).collect() })
     }
 
     /// Nobody looks at each line of a run's file. So it takes no bill that may be paid, disputed or in doubt.
@@ -188,51 +201,51 @@ impl Sheet {
                 }
             }
         };
+        let beside_credits = self.bills_beside_taken_credits(paying, facts);
+        let why =
+            |bill: &Bill| why(bill).or(beside_credits.contains(&bill.key).then_some(NoFigure::CreditTaken));
         paying.bills.iter().map(why).collect()
-    }
-
-    /// For each account, the credits that no bill has as its own, and no earlier run may have taken off a bill that is
-    /// still listed. A guess lowers no payment.
-    fn credits_to_take_off(&self) -> HashMap<Key, u64> {
-        let mut sums = HashMap::<Key, u64>::new();
-        for (key, &cents) in &self.credits {
-            if !self.guessed.contains(&key.account()) && !self.rows.get(key).is_some_and(Row::is_in_files) {
-                sums.entry(key.account()).and_modify(|sum| *sum = sum.saturating_add(cents)).or_insert(cents);
-            }
-        }
-        for (key, row) in self.rows.iter().filter(|(_, row)| row.is_in_files()) {
-            // An amount that the firm gave may be net of any of them.
-            let was_given = row.paid.and_then(|it| it.figure?.open_cents).is_some();
-            let taken = row.transfer().map_or(0, |it| if was_given { u64::MAX } else { it.credit_cents });
-            sums.entry(key.account()).and_modify(|sum| *sum = sum.saturating_sub(taken));
-        }
-        sums
     }
 
     /// For a file that the bank has not carried out. Its bills then wait for newer files, or for the next run.
     pub(super) fn cancel_payment_run(&mut self, number: u32, given_ms: u64) -> Outcome {
         let is_in_it = |row: &Row| row.transfer().is_some_and(|it| it.run == number);
         let keys = Vec::from_iter(self.rows.iter().filter(|it| is_in_it(it.1)).map(|it| *it.0));
-        if self.payment_runs.extract_if(.., |it| it.number == number).count() == 0 && keys.is_empty() {
+        let had_others = self.other_transfers.cancel(number);
+        if self.payment_runs.extract_if(.., |it| it.number == number).count() == 0
+            && keys.is_empty()
+            && !had_others
+        {
             return Err(Rejection::NoSuchPaymentRun(number));
         }
-        keys.iter().for_each(|&key| self.row(key).paid = None);
+        self.taken_credits.retain(|it| it.run != number);
+        for &key in &keys {
+            let row = self.row(key);
+            row.paid = None;
+            row.doubts.retain(|it| !matches!(it, Doubt::RestOfARun(_)));
+        }
         self.wait_for_newer_files(&keys, given_ms);
         Ok(keys.len())
     }
 
-    /// A bill that a run has paid in part is open again once its list stands at just the rest. Booking a setoff or
-    /// allocating a credit may lower it by as much, so then it needs a confirmation.
-    pub(super) fn reopen_the_rests(&mut self, facts: &Facts) {
-        for (key, row) in self.rows.iter_mut().filter(|(_, row)| row.exported.is_some()) {
-            let is_at_its_rest = |it: Transfer| {
-                it.credit_cents == 0
-                    && it.rest_cents > 0
-                    && row.line(key, facts) == Some(it.rest_cents.into())
-            };
-            if row.transfer().is_some_and(is_at_its_rest) && row.fails_to_add_up(key, facts).is_none() {
-                row.paid = None;
+    /// A bill that a run has paid in part waits for a confirmation once its list has fallen to the rest. Another payment,
+    /// a credit note or a booked setoff may have brought it there, while the run's own payment is not booked yet.
+    pub(super) fn ask_about_the_rests(&mut self, facts: &Facts) {
+        for (key, row) in &mut self.rows {
+            let Some(Transfer { run, credit_cents, rest_cents, .. }) = row.transfer() else { continue };
+            let line = row.line(key, facts).filter(|_| row.exported.is_some() && rest_cents > credit_cents);
+            row.doubts.remove(&Doubt::RestOfARun(run));
+            if line.is_some_and(|it| (1..=rest_cents.into()).contains(&it)) {
+                row.doubt(Doubt::RestOfARun(run));
+                row.paid.iter_mut().for_each(|it| it.figure = None);
             }
         }
+    }
+}
+
+impl Row {
+    /// See [`Doubt::RestOfARun`].
+    pub(super) fn waits_as_a_rest(&self) -> bool {
+        self.transfer().is_some_and(|it| self.doubts.contains(&Doubt::RestOfARun(it.run)))
     }
 }

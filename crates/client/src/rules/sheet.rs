@@ -10,7 +10,8 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Doubt, Extent, Facts, Missing, Moment, Paid, PaymentRun, Quoted, Seen, Settled, Stop, Trace,
+    Barred, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted, Seen, Settled,
+    Stop, TakenCredit, Trace,
 };
 use crate::Choices;
 
@@ -142,6 +143,10 @@ pub struct Sheet {
     pub payment_runs: Vec<PaymentRun>,
     /// How many there have been.
     pub payment_runs_made: u32,
+    /// Oldest first.
+    pub taken_credits: Vec<TakenCredit>,
+    /// See [`OtherTransfers`].
+    pub other_transfers: OtherTransfers,
     /// The lists' unallocated credits, by their own numbers.
     pub credits: BTreeMap<Key, u64>,
     /// See [`Export::ids_of_credits`](super::Export::ids_of_credits). They are only for display.

@@ -68,8 +68,14 @@ impl Paying {
         done: &mut Done,
     ) -> Result<Self> {
         let is_csv = Accounts::of(&session.firm)?.own.is_none();
-        let request =
-            Request { due_by: Some(day), booked_through: None, is_csv, from: None, new_accounts: Vec::new() };
+        let request = Request {
+            due_by: Some(day),
+            booked_through: None,
+            is_csv,
+            from: None,
+            new_accounts: Vec::new(),
+            again: None,
+        };
         let plan = Plan::of(session, request, Given::default())?;
         if !plan.was_made_before {
             done.unwritten_requests.extend(plan.paying.request.map(|it| (it, day)));

@@ -21,6 +21,19 @@ function askWhoTheyAre(names) {
     asked.map(({ name, id, outsider }) => el("p", { className: "action" }, name, id, el("label", { className: "check" }, outsider, "Not a member"))));
 }
 
+/**
+ * The transfers of the chosen proposal that may have been paid already.
+ * @type {{number: number, box: HTMLInputElement}[]}
+ */
+let repeats = [];
+
+/** @param {{number: number, message: string}[]} transfers */
+function askWhichAreMeant(transfers) {
+  repeats = transfers.map(({ number }) => ({ number, box: el("input", { type: "checkbox" }) }));
+  fill($("run-repeats"), transfers.length > 0 && el("p", { className: "bad" }, "Nothing was taken out. Tick those that are to be paid all the same, and ask again."),
+    transfers.map(({ message }, place) => el("p", {}, el("label", { className: "check" }, repeats[place].box, message))));
+}
+
 async function makeTheFile() {
   const [given] = field("run-file").files ?? [];
   const [dueBy, booked, format, from, newAccount] = ["due", "booked", "format", "from", "new"].map((it) => field(`run-${it}`).value.trim());
@@ -34,10 +47,12 @@ async function makeTheFile() {
     is_csv: format === "csv",
     from: from || null,
     new_accounts: newAccount === "" ? [] : [newAccount],
+    again: repeats.length === 0 ? null : repeats.filter((it) => it.box.checked).map((it) => it.number).join() || "none",
   };
-  const { file, sentences, payment_run, unknown_payees } = await busy("Taking the bills out…", call("POST", "payment-run", given ?? null, JSON.stringify(order)));
+  const { file, sentences, payment_run, unknown_payees, repeated_transfers } = await busy("Taking the bills out…", call("POST", "payment-run", given ?? null, JSON.stringify(order)));
   askWhoTheyAre(unknown_payees ?? []);
-  if (unknown_payees) return;
+  askWhichAreMeant(repeated_transfers ?? []);
+  if (unknown_payees || repeated_transfers) return;
   const download = () => save(`payment-run${payment_run === null ? "" : `-${payment_run}`}.${format}`, format === "csv" ? "text/csv" : "application/xml", file);
   fill($("run-outcome"), sentences.map((/** @type {string} */ it) => el("p", {}, it)),
     el("p", {}, file === null ? "Nothing is left to pay." : [link("Save the file", download), ". Give it to the bank once, and pay nothing else on these bills."]));
@@ -65,6 +80,7 @@ export function paymentRuns(queue) {
     fill($("runs-made"), made.map((/** @type {Made} */ { number, date, bills }) => el("li", {},
       `Payment run ${number} of ${date}, with ${plural(bills, "bill")}. `, link("The bank has refused it", cancel(number)))));
   };
+  field("run-file").addEventListener("change", () => askWhichAreMeant([]));
   $("payment-runs")?.addEventListener("toggle", guarded(show, alert));
   $("payment-run")?.addEventListener("submit", guarded(async () => {
     fill($("run-outcome"));

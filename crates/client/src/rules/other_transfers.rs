@@ -1,0 +1,172 @@
+//! A proposal's transfers that pay no bill of the book, such as those to non-members. A ledger that makes its proposal
+//! anew lists them again, and so does one that pays the next month's rent. So one that is like a transfer of another
+//! payment run is left out, unless the firm says that it is meant. `journal/offers/paying-once.md` has the reasons.
+
+use std::collections::{BTreeSet, HashMap};
+
+use gridlock_book::Day;
+use gridlock_protocol::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::DOUBT_DAYS;
+
+/// For so many days its payee and its amount alone make a transfer alike. Monthly ones lie further apart.
+const SAME_AMOUNT_DAYS: u16 = 20;
+
+/// Of a name, a text or a number. Two that collide only cause a question.
+type Hash = [u8; 2];
+
+fn hash(text: &str) -> Hash {
+    let [first, second, ..] = Digest::of_bytes(text.as_bytes()).0;
+    [first, second]
+}
+
+/// What a transfer is known by.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Likeness {
+    payee: BTreeSet<Hash>,
+    cents: u64,
+    text: Option<Hash>,
+    numbers: BTreeSet<Hash>,
+}
+
+impl Likeness {
+    /// `payee` are its names and its account, and `numbers` the words of its text that may name a document. All are
+    /// normalised.
+    pub fn new(payee: &[String], cents: u64, text: &str, numbers: &BTreeSet<String>) -> Self {
+        Self {
+            payee: payee.iter().map(|it| hash(it)).collect(),
+            cents,
+            text: text.contains(char::is_numeric).then(|| hash(text)),
+            numbers: numbers.iter().map(|it| hash(it)).collect(),
+        }
+    }
+
+    /// For one to the same payee. A customer's number is in all its texts, so one shared number shows nothing.
+    fn may_repeat(&self, earlier: &Self, days_ago: u16) -> bool {
+        let is_within =
+            |one: &Self, other: &Self| !one.numbers.is_empty() && one.numbers.is_subset(&other.numbers);
+        (self.cents == earlier.cents && days_ago <= SAME_AMOUNT_DAYS)
+            || (self.text.is_some() && self.text == earlier.text)
+            || is_within(self, earlier)
+            || is_within(earlier, self)
+    }
+}
+
+/// One such transfer of a proposal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OtherTransfer {
+    /// Among all transfers of the proposal, from 1.
+    pub place: usize,
+    /// See [`Likeness`].
+    pub likeness: Likeness,
+    /// The firm has said that it is to be paid, although it may be a repeat.
+    pub is_meant_again: bool,
+}
+
+/// Why a transfer may have been paid already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeat {
+    /// A payment run of this day has one like it.
+    Like(Day),
+    /// Those of payment runs up to this day are not all known.
+    Unknown(Day),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Made {
+    /// Or 0, if that cannot be cancelled.
+    run: u32,
+    day: Day,
+    likeness: Likeness,
+}
+
+/// Those of the last [`DOUBT_DAYS`]. They have only the room that all else leaves in a backup.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherTransfers {
+    /// Oldest first.
+    made: Vec<Made>,
+    lost_through: Option<Day>,
+}
+
+impl OtherTransfers {
+    /// For each of these, whether it may have been paid already.
+    pub fn repeats(&self, proposed: &[OtherTransfer], today: Day) -> Vec<Option<Repeat>> {
+        let days_since = |day: Day| today.0.saturating_sub(day.0);
+        let recent = self.made.iter().filter(|it| days_since(it.day) <= DOUBT_DAYS);
+        let by_payee = by_payee(recent);
+        let unknown = self.lost_through.filter(|&day| days_since(day) <= SAME_AMOUNT_DAYS);
+        let repeat = |OtherTransfer { likeness, .. }: &OtherTransfer| {
+            let earlier = likeness.payee.iter().filter_map(|it| by_payee.get(it)).flatten();
+            let alike = earlier.filter(|it| likeness.may_repeat(&it.likeness, days_since(it.day)));
+            alike.map(|it| it.day).max().map(Repeat::Like).or(unknown.map(Repeat::Unknown))
+        };
+        proposed.iter().map(repeat).collect()
+    }
+
+    /// Those that a run which is made today passes on.
+    pub(super) fn passing<'a>(&self, proposed: &'a [OtherTransfer], today: Day) -> Vec<&'a OtherTransfer> {
+        let all = proposed.iter().zip(self.repeats(proposed, today));
+        all.filter(|(it, repeat)| it.is_meant_again || repeat.is_none()).map(|it| it.0).collect()
+    }
+
+    /// Those that this run has passed on, if they can still be told by the [`digest`] that it keeps.
+    pub(super) fn passed_by<'a>(
+        &self,
+        run: u32,
+        kept: u32,
+        proposed: &'a [OtherTransfer],
+    ) -> Option<Vec<&'a OtherTransfer>> {
+        let own = by_payee(self.made.iter().filter(|it| it.run == run));
+        let is_own = |OtherTransfer { likeness, .. }: &&OtherTransfer| {
+            let to_its_payee = likeness.payee.first().and_then(|it| own.get(it));
+            to_its_payee.into_iter().flatten().any(|it| it.likeness == *likeness)
+        };
+        let choices = [Vec::from_iter(proposed), proposed.iter().filter(is_own).collect(), Vec::new()];
+        choices.into_iter().find(|it| digest(it) == kept)
+    }
+
+    pub(super) fn note(&mut self, run: u32, passing: &[&OtherTransfer], today: Day) {
+        self.made.retain(|it| today.0 <= it.day.0.saturating_add(DOUBT_DAYS));
+        self.made.extend(passing.iter().map(|it| Made { run, day: today, likeness: it.likeness.clone() }));
+    }
+
+    /// Says whether that run had any.
+    pub(super) fn cancel(&mut self, run: u32) -> bool {
+        self.made.extract_if(.., |it| it.run == run && run > 0).count() > 0
+    }
+
+    /// Takes those of a sheet that is not believed, whose runs have other numbers.
+    pub(super) fn add_all(&mut self, other: &Self, today: Day) {
+        self.made.extend(other.made.iter().map(|it| Made { run: 0, day: it.day.min(today), ..it.clone() }));
+        self.made.sort_by_key(|it| (it.day, it.run, it.likeness.cents, it.likeness.payee.first().copied()));
+        self.made.dedup();
+        self.lose_through(other.lost_through.min(Some(today)));
+    }
+
+    pub(super) fn lose_through(&mut self, day: Option<Day>) {
+        self.lost_through = self.lost_through.max(day);
+    }
+
+    /// Says whether there were any.
+    pub(crate) fn forget_the_older_half(&mut self) -> bool {
+        let last_day = self.made.drain(..self.made.len().div_ceil(2)).map(|it| it.day).max();
+        self.lose_through(last_day);
+        last_day.is_some()
+    }
+}
+
+fn by_payee<'a>(all: impl Iterator<Item = &'a Made>) -> HashMap<Hash, Vec<&'a Made>> {
+    let mut by_payee = HashMap::<_, Vec<_>>::new();
+    for made in all {
+        made.likeness.payee.iter().for_each(|&it| by_payee.entry(it).or_default().push(made));
+    }
+    by_payee
+}
+
+/// Of their places.
+pub(super) fn digest(transfers: &[&OtherTransfer]) -> u32 {
+    let places = Vec::from_iter(transfers.iter().map(|it| it.place));
+    let [a, b, c, d, ..] = Digest::of("gridlock v4 other transfers", &places).0;
+    u32::from_le_bytes([a, b, c, d])
+}

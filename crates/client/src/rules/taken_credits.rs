@@ -1,0 +1,162 @@
+//! The credits that payment runs have taken off their bills. No part of one is taken twice.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use gridlock_book::Day;
+use serde::{Deserialize, Serialize};
+
+use super::{Bill, DOUBT_DAYS, Facts, Key, Paying, Row, Sheet};
+
+/// A transfer that pays its bills less some credits.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NetTransfer {
+    /// Those bills, which are of one account.
+    pub bills: Vec<Key>,
+    /// Each credit by its own number, with what is taken of it.
+    pub credits: Vec<(Key, u64)>,
+}
+
+/// One credit in one payment run. It counts for [`DOUBT_DAYS`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TakenCredit {
+    /// By its own number.
+    pub key: Key,
+    /// That run, or 0 if it cannot be cancelled.
+    pub run: u32,
+    /// When it was made.
+    pub day: Day,
+    /// What it has left of the credit. That is nothing, unless a list had it.
+    pub rest_cents: u64,
+}
+
+/// What runs have left of the credits that they have taken from.
+struct Rests<'a> {
+    listed: &'a BTreeMap<Key, u64>,
+    rests: BTreeMap<Key, u64>,
+}
+
+impl Rests<'_> {
+    fn left_of(&self, key: &Key) -> u64 {
+        self.rests.get(key).into_iter().chain(self.listed.get(key)).copied().min().unwrap_or(0)
+    }
+
+    /// Of a credit that no run has had, the ledger may know more than the book.
+    fn allows(&self, (key, cents): &(Key, u64)) -> bool {
+        !self.rests.contains_key(key) || *cents <= self.left_of(key)
+    }
+
+    /// Takes up to `most` of these credits in turn.
+    fn take(&mut self, credits: impl IntoIterator<Item = (Key, u64)>, mut most: u64) {
+        for (key, cents) in credits {
+            let cents = cents.min(most);
+            most -= cents;
+            if cents > 0 {
+                self.rests.insert(key, self.left_of(&key).saturating_sub(cents));
+            }
+        }
+    }
+}
+
+impl Sheet {
+    /// By all runs but this one.
+    fn rests(&self, own_run: Option<u32>, today: Day) -> Rests<'_> {
+        let mut rests = BTreeMap::<Key, u64>::new();
+        let counts =
+            |it: &&TakenCredit| Some(it.run) != own_run && today.0 <= it.day.0.saturating_add(DOUBT_DAYS);
+        for taken in self.taken_credits.iter().filter(counts) {
+            let rest = rests.entry(taken.key).or_insert(u64::MAX);
+            *rest = taken.rest_cents.min(*rest);
+        }
+        Rests { listed: &self.credits, rests }
+    }
+
+    /// Those that the request lists, and each bill whose amount falls short by just a credit that the book has.
+    fn net_transfers(&self, paying: &Paying, rests: &Rests, facts: &Facts) -> Vec<NetTransfer> {
+        let by_amount = by_account_and_amount(&self.credits);
+        let implied = |&Bill { key, cents }: &Bill| {
+            let row = self.rows.get(&key)?;
+            let line = row.line(&key, facts).and_then(|it| u64::try_from(it).ok());
+            let whole = row.invoice.iter().map(|it| it.amount_cents).chain(line);
+            let credits = whole.filter_map(|it| by_amount.get(&(key.account(), it.checked_sub(cents?)?)));
+            let credit = credits.flatten().max_by_key(|it| rests.allows(it))?;
+            Some(NetTransfer { bills: vec![key], credits: vec![*credit] })
+        };
+        paying.net_transfers.iter().cloned().chain(paying.bills.iter().filter_map(implied)).collect()
+    }
+
+    /// The bills of each transfer with a credit that another run, or an earlier transfer, has or may have taken.
+    pub(super) fn bills_beside_taken_credits(&self, paying: &Paying, facts: &Facts) -> HashSet<Key> {
+        let own_run = paying.request.and_then(|it| self.payment_run(it)).map(|it| it.number);
+        // An amount that the firm gave, and that fell short of its bill, may be net of any credit.
+        let fell_short = |row: &Row| {
+            row.is_in_files()
+                && row.transfer().is_some_and(|it| Some(it.run) != own_run && it.rest_cents > it.credit_cents)
+        };
+        let in_doubt = self.rows.iter().filter(|it| fell_short(it.1)).map(|it| it.0.account());
+        let in_doubt = HashSet::<_>::from_iter(in_doubt);
+        let mut rests = self.rests(own_run, facts.now.day);
+        let mut stopped = HashSet::new();
+        for NetTransfer { bills, credits } in self.net_transfers(paying, &rests, facts) {
+            if credits.iter().all(|it| rests.allows(it) && !in_doubt.contains(&it.0.account())) {
+                rests.take(credits, u64::MAX);
+            } else {
+                stopped.extend(bills);
+            }
+        }
+        stopped
+    }
+
+    /// For each account, the credits that no bill has as its own, and no earlier run may have taken. A guess lowers no
+    /// payment.
+    pub(super) fn credits_to_take_off(&self, today: Day) -> HashMap<Key, u64> {
+        let rests = self.rests(None, today);
+        let mut sums = HashMap::<Key, [u64; 2]>::new();
+        for (key, &cents) in self.credits.iter().filter(|it| self.is_a_plain_credit(it.0)) {
+            let [listed, left] = sums.entry(key.account()).or_default();
+            *listed = listed.saturating_add(cents);
+            *left = left.saturating_add(rests.left_of(key));
+        }
+        for (key, row) in self.rows.iter().filter(|(_, row)| row.is_in_files()) {
+            // An amount that the firm gave may be net of any of them.
+            let was_given = row.paid.and_then(|it| it.figure?.open_cents).is_some();
+            let taken = row.transfer().map_or(0, |it| if was_given { u64::MAX } else { it.credit_cents });
+            sums.entry(key.account()).and_modify(|[listed, _]| *listed = listed.saturating_sub(taken));
+        }
+        sums.into_iter().map(|(account, [listed, left])| (account, listed.min(left))).collect()
+    }
+
+    fn is_a_plain_credit(&self, key: &Key) -> bool {
+        !self.guessed.contains(&key.account()) && !self.rows.get(key).is_some_and(Row::is_in_files)
+    }
+
+    /// Call it once this run's bills have their transfers. A transfer takes no more than its bills have left.
+    pub(super) fn note_taken_credits(&mut self, run: u32, paying: &Paying, facts: &Facts) {
+        let day = facts.now.day;
+        let mut rests = self.rests(None, day);
+        let before = rests.rests.clone();
+        let transfer = |key: &Key| self.rows.get(key)?.transfer().filter(|it| it.run == run);
+        for NetTransfer { bills, credits } in self.net_transfers(paying, &rests, facts) {
+            rests.take(
+                credits,
+                bills.iter().filter_map(transfer).map(|it| it.cents).fold(0, u64::saturating_add),
+            );
+        }
+        for Bill { key, .. } in &paying.bills {
+            let Some(cents) = transfer(key).map(|it| it.credit_cents).filter(|&it| it > 0) else { continue };
+            let pool = self.credits.range(key.numbers()).filter(|it| self.is_a_plain_credit(it.0));
+            rests.take(Vec::from_iter(pool.map(|(key, _)| (*key, rests.left_of(key)))), cents);
+        }
+        let taken = rests.rests.into_iter().filter(|(key, rest)| before.get(key) != Some(rest));
+        let taken = Vec::from_iter(taken.map(|(key, rest_cents)| TakenCredit { key, run, day, rest_cents }));
+        self.taken_credits.retain(|it| day.0 <= it.day.0.saturating_add(DOUBT_DAYS));
+        self.taken_credits.extend(taken);
+    }
+}
+
+fn by_account_and_amount(credits: &BTreeMap<Key, u64>) -> HashMap<(Key, u64), Vec<(Key, u64)>> {
+    let mut by_amount = HashMap::<_, Vec<_>>::new();
+    for (&key, &cents) in credits.iter().filter(|it| *it.1 > 0) {
+        by_amount.entry((key.account(), cents)).or_default().push((key, cents));
+    }
+    by_amount
+}

@@ -1,0 +1,37 @@
+# Paying once
+
+10 January 2027. [A check of payment runs](../checks/a-check-of-payment-runs.md) left ways to pay twice. In each, an honest history has the same files, so no reading of them can be right for both. The program now stops, and a person answers.
+
+## A credit that two runs take
+
+The book kept only that a bill's amount had been given. So a second proposal could list the same credit beside other bills.
+
+| Option | Verdict |
+|---|---|
+| Leave out a transfer with credits if another run has one of its bills | That was the rule, and misses other bills. It is deleted. |
+| Leave it out while any bill of that supplier is in a run and listed | It misses a proposal that was made before the booking and is given after it. |
+| Pay the bills in full | It would raise the ledger's amount. |
+| **Keep each credit's number, with what runs have left of it** | Chosen. A run by the day notes those that it draws on. A bill that falls short by just a listed credit counts as naming it. |
+
+A table's amount that falls short of its bill may be net of any credit. That stops the account's credits only while the bill is listed. To note them as taken would stop them for 90 days after each cash discount.
+
+## Transfers to non-members
+
+They have no row, so nothing was known of them. A proposal that was made anew paid them again.
+
+| Option | Verdict |
+|---|---|
+| Keep them in the folder | A second computer would pay them. |
+| Know them by `EndToEndId` | Ledgers make a new one with each proposal, or give none. |
+| Leave out what is alike, and say so | Weekly wages would be left out. A second file for them would have the first one's message id. |
+| Remember the answer for a transfer that recurs | A proposal that is made anew would then repeat just those. |
+| **Keep two-byte hashes in the book, and ask before anything is taken out** | Chosen. The rule itself leaves out what is not meant again, so two computers at once cannot both pay. |
+
+They take only the room that names and marks leave, so a payroll cannot push a paid bill's bar out. The backup's length is as before. A run keeps a digest of which transfers it had, and so gives the same file or none.
+
+**What passes:** the same debt after more than 20 days under a text without a digit, as a monthly rent has. So does one that changes both its amount and its numbers, and any after 90 days.
+
+## The rest of a part payment
+
+It returned by itself when the list stood at just the rest. That was a guess which explained: a half that was paid outside, or an equal credit note, gives the same list while the run's payment is on its way.
+The bill now stays in its run, and waits for `confirm` with an amount. Deleting the return alone would have left the rest unpaid in silence, so a sending and a run by the day both name it. It costs one answer for each part payment.
