@@ -7,5 +7,5 @@ pub(crate) mod file_sync;
 pub(crate) mod repair;
 pub(crate) mod scrub;
 #[cfg(test)]
-pub(crate) mod seed_requests;
+mod seed_requests;
 pub(crate) mod store;

@@ -2,40 +2,22 @@
 
 use std::{
     collections::BTreeSet,
-    io,
     net::TcpListener,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use gridlock_book::FirmTag;
 use gridlock_custody::{Purpose, SeedsRef};
 use gridlock_platform::network::Network;
-use gridlock_protocol::{BookId, Publication, RunId};
-use gridlock_rules::run::{Roster, RunEntry, RunState};
+use gridlock_protocol::{Publication, RunId};
 use gridlock_sharing::{Pair, Seeds, ServerId};
 
 use crate::{
-    Config, HeldBook, Host, Messages, Runner,
+    Messages, Runner,
     links::{Hello, TlsNetwork, Wanted},
+    no_log::{self, NoLog},
     testing,
 };
-
-/// A server whose log has not caught up, so that its runner only serves files.
-pub(crate) struct NoLog;
-
-impl Host for NoLog {
-    fn state(&self) -> Option<Arc<RunState>> {
-        None
-    }
-    fn submit(&self, _: RunEntry) {}
-    fn roster(&self, _: RunId) -> io::Result<Roster> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-    fn book(&self, _: FirmTag, _: BookId) -> io::Result<HeldBook> {
-        Err(io::ErrorKind::NotFound.into())
-    }
-}
 
 /// One seed more would complete what two colluders hold.
 #[test]
@@ -50,15 +32,7 @@ fn a_peer_is_given_exactly_the_seeds_that_it_holds_by_right() {
     let charter = testing::charter(listeners.each_ref().map(|it| it.local_addr().unwrap().to_string()));
     let (holder, dir) = (ServerId::ALL[3], tempfile::tempdir().unwrap());
     let listener = |server: ServerId| listeners[server.index()].try_clone().unwrap();
-    let config = Config {
-        charter: charter.clone(),
-        key: testing::key(holder),
-        listener: listener(holder),
-        dir: dir.path().into(),
-        interval: None,
-        workers: Vec::new(),
-        private_networks: Default::default(),
-    };
+    let config = no_log::config(charter.clone(), holder, listener(holder), dir.path());
     let runner = Runner::start(config, Arc::new(NoLog)).unwrap();
 
     for (purpose, (owner, object)) in purposes {

@@ -318,7 +318,12 @@ mod tests {
     use gridlock_platform::network::{Answer, Connection, Network};
 
     use super::*;
-    use crate::{Config, Runner, files::seed_requests::NoLog, links::TlsNetwork, testing};
+    use crate::{
+        Runner,
+        links::TlsNetwork,
+        no_log::{self, NoLog},
+        testing,
+    };
 
     const ME: ServerId = ServerId::ALL[0];
 
@@ -346,15 +351,7 @@ mod tests {
         let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
         let charter = testing::charter(ServerId::ALL.map(|_| listener.local_addr().unwrap().to_string()));
         let network = TlsNetwork::new(charter.clone(), &testing::key(ME), listener).unwrap();
-        let config = Config {
-            charter,
-            key: testing::key(ME),
-            listener: Box::new(Far(network, 1200)) as _,
-            dir: dir.path().into(),
-            interval: None,
-            workers: Vec::new(),
-            private_networks: Default::default(),
-        };
+        let config = no_log::config(charter, ME, Box::new(Far(network, 1200)) as _, dir.path());
         let runner = Runner::start_on(config, Arc::new(NoLog), Arc::new(())).unwrap();
         let mut probe = Probe::new(&runner.cx);
         assert!((0..8).any(|_| probe.measure_round_trips().is_some()));
