@@ -21,5 +21,6 @@ Tests open [what earlier releases really stored](what-a-release-stored.md). [A n
 - [Formats and upgrades](formats-and-upgrades.md)
 - [Opening what an earlier release stored](what-a-release-stored.md)
 - [Changing the circuit without keeping the old one](changing-the-circuit.md)
+- [What the code for old releases is for](what-old-code-is-for.md)
 - [Packages, alerts and the manager's page](packages-and-monitoring.md)
 - [Changes before the first release](changes-before-the-first-release.md)
