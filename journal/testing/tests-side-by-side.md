@@ -101,6 +101,20 @@ Filling the idle cores with work of the lowest priority did not lower what the h
 
 **What is left** is the night itself. Some 170 tests each play one or more of 33,000 layers, so only a shorter schedule for small nights can reach the aim.
 
+## Long tests that started last
+
+10 January 2027. `.ci/run` took 976 s. Tests without a priority start after all others, by name, so a long one among them runs on beside idle cores.
+We timed about 1,500 of those once, two at a time on two cores of a busy machine. Those of `gridlock` and of the smaller crates were left out.
+
+| Test | Seconds | Now starts |
+|---|--:|---|
+| `no_schedule_does_so_for_any_two_liars` | 115 | With the long computations |
+| `two_who_fall_silent_or_accuse_others_of_it_spoil_five` | 88 | The same |
+| `a_store_of_many_levels_goes_on_taking_writes` | 53 | The same |
+| About twenty others | 20 to 45 | Before the rest, but for two of 20 and 21 s |
+
+**The gain was not timed.** It is under two minutes, and none if the browser or the upgrade ends last. So the aim of 12 minutes is still missed.
+
 ## The long campaign of liars
 
 Of its 23 tests, one had failed on crowded cores, and eight had not ended. We found no hang. A night beside liars took 41 to 85 s on three quiet cores, and up to 550 s on crowded ones, and some tests play two or four.
