@@ -33,7 +33,8 @@ static UNOWED: WordList =
 static PAID: WordList = WordList::new(
     "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA SALDATA BETAALD \
      VOLDAAN BETALD BETALT MAKSETTU ZAPŁACONO ZAPŁACONA ZAPLACENO UHRAZENO PLACANO PLACENO FIZETVE ACHITAT \
-     QUIETANZATA OPŁACONA OPŁACONO PLACAN",
+     QUIETANZATA OPŁACONA OPŁACONO PLACAN COBRADA COBRADO INCASSATA INCASSATO ENCAISSEE PORAVNAN PORAVNANO \
+     UREGULOWANA UREGULOWANO",
 );
 /// Means of payment.
 pub(crate) static MEANS: WordList = WordList::new(
@@ -41,7 +42,7 @@ pub(crate) static MEANS: WordList = WordList::new(
 );
 /// As in `Overdue by 3 days`.
 static WHEN: WordList = WordList::new("IN BY ON DAY DAYS TODAY TOMORROW SEIT AM TAG TAGE TAGEN HEUTE");
-static NOT: WordList = WordList::new("NOT NO NON PAS NICHT NIET EJ IKKE EI NIE");
+static NOT: WordList = WordList::new("NOT NO NON PAS NICHT NIET EJ IKKE EI NIE NI");
 static PARTLY: WordList = WordList::new(
     "PARTLY PARTIALLY TEILWEISE PARTIELLEMENT PARZIALMENTE PARCIALMENTE GEDEELTELIJK DEELS DELVIS",
 );
@@ -124,7 +125,7 @@ pub(crate) fn says_ended(text: &str) -> Option<String> {
 pub(crate) fn says_ended_or_how_paid(note: &str) -> Option<String> {
     static MOVED: WordList = WordList::new(
         "TRANSFERRED WIRED REMITTED DEBITED UBERWIESEN UEBERWIESEN ABGEBUCHT EINGEZOGEN VERRECHNET ANGEWIESEN PRELEVE \
-         PRELEVEE ENCAISSE ENCAISSEE BONIFICATO INCASSATO INCASSATA TRANSFERIDO COBRADO COBRADA OVERGEMAAKT NAKAZANO",
+         PRELEVEE ENCAISSE BONIFICATO TRANSFERIDO OVERGEMAAKT NAKAZANO",
     );
     words_up_to_an_ending(note, |word| {
         MOVED.has(word) || (note.contains(char::is_numeric) && MEANS.has(word))
@@ -139,10 +140,12 @@ fn words_up_to_an_ending(text: &str, is_a_further_one: impl Fn(&str) -> bool) ->
          CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFTEN BEZAHLTE ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE \
          ANNULE ANNULEE AVOIR ANULADA ANNULLATA CREDITNOTA DOBROPIS",
     );
-    static HOW_OR_WHEN: WordList = WordList::new("ON BY IN VIA WITH AM PER MIT LE PAR EN IL EL CON OP MET");
+    static HOW_OR_WHEN: WordList = WordList::new(
+        "ON BY IN VIA WITH AM PER MIT LE PAR EN IL EL CON POR MEDIANTE TRAMITE OP MET S Z DNE DNIA",
+    );
     /// What follows these is not so, or not yet, or is of something else.
     static CONDITIONS: WordList = WordList::new(
-        "BE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER WIRD SERA ETRE MOET CARRIAGE FREIGHT DUTY PORT",
+        "BE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER WIRD SERA SER SARA VERRA ESSERE BO BITI ETRE MOET CARRIAGE FREIGHT DUTY PORT",
     );
     if UNOWED.has(text) || text.eq_ignore_ascii_case("cancel") {
         return Some(text.to_owned());

@@ -107,6 +107,35 @@ fn a_note_in_the_formats_own_language_may_say_that_it_is_paid() {
     let slovene =
         "<S_FTX><D_4451>GEN</D_4451><C_C108><D_4440>Račun je že plačan</D_4440></C_C108></S_FTX><G_SG1>";
     assert_eq!(ESLOG.with(&[("<G_SG1>", slovene), (">100.00<", ">0.00<")]), "unclear_text");
+    for (text, read) in [
+        ("Cobrada", "unclear_text"),
+        ("Esta factura ha sido cobrada por transferencia", "unclear_text"),
+        ("No cobrada", "1220 due 2027-02-03"),
+        ("Debe ser cobrada por transferencia", "1220 due 2027-02-03"),
+    ] {
+        let note = format!(
+            "</PaymentDetails><AdditionalData><InvoiceAdditionalInformation>{text}</InvoiceAdditionalInformation></AdditionalData>"
+        );
+        assert_eq!(FACTURAE.with(&[("</PaymentDetails>", &note)]), read, "{text}");
+    }
+}
+
+#[test]
+fn such_a_note_counts_in_each_of_its_places_and_beside_a_deposit() {
+    let spanish = "<CollectionAdditionalInformation>Pagada</CollectionAdditionalInformation></Installment>";
+    assert_eq!(FACTURAE.with(&[("</Installment>", spanish)]), "unclear_text");
+    let polish = "<DodatkowyOpis><Klucz>Status</Klucz><Wartosc>Zapłacono</Wartosc></DodatkowyOpis><Platnosc>";
+    assert_eq!(KSEF.with(&[("<Platnosc>", polish)]), "unclear_text");
+    for (code, text, read) in [
+        ("AAI", "Račun je poravnan", "unclear_text"),
+        ("PMD", "Plačano s kartico", "unclear_text"),
+        ("PAI", "2", "unclear_text"),
+        ("GEN", "Račun ni plačan", "1220 due 2027-02-03"),
+    ] {
+        let note =
+            format!("<S_FTX><D_4451>{code}</D_4451><C_C108><D_4440>{text}</D_4440></C_C108></S_FTX><S_FTX>");
+        assert_eq!(ESLOG.with(&[("<S_FTX>", &note)]), read, "{text}");
+    }
 }
 
 #[test]
@@ -199,6 +228,7 @@ fn eslog_has_the_codes_of_the_standard_and_a_way_of_payment() {
     );
     assert_eq!(ESLOG.with(&[(">0<", ">1<")]), "1220 due 2027-02-03 collected");
     assert_eq!(ESLOG.with(&[(">0<", ">2<")]), "unclear_text");
+    assert_eq!(ESLOG.with(&[(">0<", ">2<"), (">1220.00<", ">0.00<")]), "settled");
     let payee = |name| {
         format!(
             "<G_SG2><S_NAD><D_3035>PE</D_3035><C_C080><D_3036>{name}</D_3036></C_C080></S_NAD></G_SG2><G_SG7>"

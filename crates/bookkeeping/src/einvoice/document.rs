@@ -142,8 +142,12 @@ impl Document {
     /// It waits for the firm's word if it may be paid already, or only terms that are not understood say when it is due.
     fn due_and_doubts(&self, settings: &Settings) -> (Option<Date>, Vec<Problem>) {
         let Self { terms, notes, means, issued, .. } = self;
-        let by_words =
-            terms.iter().chain(notes).filter(|_| self.prepaid_cents == 0).find_map(|it| saying_paid(it));
+        // Beside a deposit they may speak of the rest too.
+        let by_words = terms
+            .iter()
+            .chain(notes)
+            .filter(|_| self.amount_cents != 0 || self.prepaid_cents == 0)
+            .find_map(|it| saying_paid(it));
         let mut unclear = self.may_be_paid.map(str::to_owned).or(by_words);
         let terms = terms.join("; ");
         let due = self.due.or_else(|| {

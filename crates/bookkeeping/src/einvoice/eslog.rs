@@ -53,8 +53,8 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
     let free_texts = |code| Vec::from_iter(TEXT.values(message, code).into_iter().map(whole_text));
     let mut means = texts(message, "G_SG8/S_PAI/C_C534/D_4461");
     // 0 is to be paid, 1 is collected, and any other is paid or needs no payment.
-    let way = TEXT.texts(message, "PAI").pop().unwrap_or_default();
-    means.extend((way == "1").then(|| DIRECT_DEBIT.to_owned()));
+    let ways = TEXT.texts(message, "PAI");
+    means.extend(ways.iter().any(|it| it == "1").then(|| DIRECT_DEBIT.to_owned()));
     Ok(Document {
         line: line_of(number),
         number: text(number),
@@ -65,8 +65,15 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
         issued: earliest(at_most_one(DATE.values(message, "137"), "date of issue")?)?,
         due: earliest(TERM.values(message, "13"))?,
         terms: free_texts("AAB"),
-        notes: free_texts("GEN"),
-        may_be_paid: (!["", "0", "1"].contains(&&*way)).then_some("no payment is needed"),
+        notes: select(message, "S_FTX/C_C108/*")
+            .into_iter()
+            .filter(Node::is_element)
+            .map(whole_text)
+            .collect(),
+        may_be_paid: ways
+            .iter()
+            .any(|it| !["", "0", "1"].contains(&it.as_str()))
+            .then_some("no payment is needed"),
         means,
         preceding: REFERENCE.texts(message, "OI"),
         payee: payee

@@ -8,6 +8,12 @@ use super::document::{
 };
 use crate::xml::{line_of, select, text, text_at};
 
+const NOTES: [&str; 3] = [
+    "AdditionalData/InvoiceAdditionalInformation",
+    "PaymentDetails/Installment/CollectionAdditionalInformation",
+    "InvoiceIssueData/InvoiceDescription",
+];
+
 pub(super) fn read(root: Node) -> Result<Vec<Document>, Fault> {
     let seller = trader(one(root, "Parties/SellerParty", "seller")?);
     let buyer = trader(one(root, "Parties/BuyerParty", "buyer")?);
@@ -66,7 +72,7 @@ fn invoice(invoice: Node, seller: Trader, buyer: Trader) -> Result<Document, Fau
         prepaid_cents: sum(select(invoice, "InvoiceTotals/TotalPaymentsOnAccount"))?.unwrap_or(0),
         issued: earliest([one(invoice, "InvoiceIssueData/IssueDate", "date of issue")?])?,
         due: earliest(select(invoice, "PaymentDetails/Installment/InstallmentDueDate"))?,
-        notes: whole_texts(invoice, "AdditionalData/InvoiceAdditionalInformation"),
+        notes: NOTES.iter().flat_map(|path| whole_texts(invoice, path)).collect(),
         may_be_paid: may_be_paid_in_part(&means),
         means,
         preceding: select(header, "Corrective").into_iter().map(number_in).collect(),

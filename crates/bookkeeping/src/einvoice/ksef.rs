@@ -4,7 +4,7 @@ use roxmltree::Node;
 
 use super::document::{
     CARD, CASH, CORRECTION, Document, Fault, INVOICE, ONLINE, OTHER_MEANS, Trader, at_most_one, cents,
-    currency, earliest, one, sum, texts,
+    currency, earliest, one, sum, texts, whole_texts,
 };
 use crate::settings::key;
 use crate::xml::{line_of, select, text, text_at};
@@ -12,6 +12,8 @@ use crate::xml::{line_of, select, text, text_at};
 /// Among the roles of a third party.
 const FACTOR: &str = "1";
 const FURTHER_BUYER: &str = "4";
+const NOTES: [&str; 3] =
+    ["Fa/Platnosc/OpisPlatnosci", "Fa/DodatkowyOpis/Wartosc", "Stopka/Informacje/StopkaFaktury"];
 
 pub(super) fn read(root: Node) -> Result<Document, Fault> {
     let body = one(root, "Fa", "invoice")?;
@@ -62,7 +64,7 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
         issued: earliest([one(body, "P_1", "date of issue")?])?,
         due,
         terms: select(body, "Platnosc/TerminPlatnosci/TerminOpis").into_iter().map(described).collect(),
-        notes: texts(body, "Platnosc/OpisPlatnosci"),
+        notes: NOTES.iter().flat_map(|path| whole_texts(root, path)).collect(),
         may_be_paid,
         means: texts(body, "Platnosc/FormaPlatnosci").into_iter().map(|it| means(it).to_owned()).collect(),
         preceding: select(body, "DaneFaKorygowanej/NrFaKorygowanej").into_iter().map(text).collect(),
