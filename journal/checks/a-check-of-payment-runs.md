@@ -16,7 +16,7 @@ Each was reproduced first, and has a test.
 | A run that was refused its file, since a night had closed, was never written or named if the next request had another day. | It needs attention until it is written. |
 | FatturaPA: tax was taken off a total that was net already, but for a fee. An example of `invopop/gobl.fatturapa` that asks for 1,728.08 was read as 1,456.28. | A total below the sum of its rates is net, if payments bear that out. |
 | A deposit by card beside two transfers counted as owed, in another of its examples. | Such an invoice is asked about, also in Facturae. |
-| Notes such as `Račun je že plačan`, `Opłacona` and `Fattura quietanzata` did not count as saying that a bill is paid. | They do. `Cobrada` still does not. |
+| Notes such as `Račun je že plačan`, `Opłacona` and `Fattura quietanzata` did not count as saying that a bill is paid. | They do. `Cobrada` [came later](../offers/paying-once.md). |
 
 We first thought of writing an office's file only in the call that makes its run. That loses the file of a run which is made while a night has closed.
 

@@ -35,3 +35,34 @@ They take only the room that names and marks leave, so a payroll cannot push a p
 
 It returned by itself when the list stood at just the rest. That was a guess which explained: a half that was paid outside, or an equal credit note, gives the same list while the run's payment is on its way.
 The bill now stays in its run, and waits for `confirm` with an amount. Deleting the return alone would have left the rest unpaid in silence, so a sending and a run by the day both name it. It costs one answer for each part payment.
+
+## A restore
+
+A folder that had seen no other computer sent its lost book again. But a second one may have been set up after the backup, and have paid those bills. The first folder's files and the restored servers are then just those of a firm with one computer.
+
+| Option | Verdict |
+|---|---|
+| Trust a folder that has seen no other computer | That was the rule, and a guess that explains. |
+| Start afresh, as after a theft | It drops the payment runs that the folder does know, and needs new files. |
+| Let a newer export end the wait | A disputed bill stays in exports, and a paid one until it is booked. |
+| **Keep the book, and let its invoices wait for `confirm --all`** | Chosen. Invoices that are issued later take part unasked. |
+
+Those bills get no figure from `pay` either, with or without an amount. So a debtor who has missed a lost run is stopped before paying its setoff, and told to ask for notices. After a false `confirm` no program can help: no copy has that run.
+
+It costs every firm one answer after a disaster, and until then the cooperative clears only new invoices. Five scenes, the drill and the checker of histories gained that `confirm`.
+
+The wait first hid a weightier one: `confirm --all` then answered for an amount that may or may not show a setoff, which needs `--open`. That now goes first.
+
+## Notes that say "paid", and batches
+
+`Cobrada` was listed only for the notes of tables. Trying the other formats' places found more of the kind:
+
+| Was passed over | Now |
+|---|---|
+| Any note of an invoice with a deposit | Asked about, unless nothing is left to pay |
+| e-SLOG's texts under other codes than `GEN`, and the first of two ways of payment | All count. |
+| Facturae's texts of an instalment and its description, and KSeF's further descriptions and footer | They count. |
+
+A public program's tests mark a paid e-SLOG invoice as we read it: the way of payment 2, and an amount due of 0. We did not see the standard's own text.
+
+A bank's batch entry beside a payment run needed no change, and has a test. One that lists its transfers fits. Any other stops the firm's bills, even if it has just the run's sum, since another bill may have that too.

@@ -53,7 +53,7 @@ But a backup that is not renewed outlasts retention and a change of key. With a 
 
 1. They learn of the restoration as of any amendment, and tell once what may be lost. A program of an earlier release cannot read it, and so cannot send. The old alarm stays, for servers that were put back without one.
 2. **Statements of the gap that a folder has stay in force.** Once five servers have called *M* − 1 published, it takes no further one, whatever liars offer.
-3. A folder whose newest book is its own, and that has seen no other computer send for 30 days, goes on from that book, less all setoffs that it knows. It counts as unsaved, so `watch` sends it.
+3. A folder whose newest book is its own, and that has seen no other computer send for 30 days, goes on from that book, less all setoffs that it knows. It counts as unsaved, so `watch` sends it. Its invoices [wait for `confirm`](../offers/paying-once.md#a-restore).
    Any other folder starts afresh, as after a theft: it takes only restrictions, waits for files, and asks about withdrawals that may be lost.
 4. Whatever counts runs back, such as retention and the 35 runs of a remainder, skips the gap.
 5. Notices of the gap still verify, so a firm that missed a statement gets its lines from its partners.
@@ -67,7 +67,7 @@ But a backup that is not renewed outlasts retention and a change of key. With a 
 - Audits, and the escrow: a firm that loses its key cannot read its books from before the restore.
 - Enrolments, **replaced keys** and suspensions since the point. So a stolen key works again, until the operators replace it again.
 - An amendment that none of the five knows of. Firms that know it need a fresh charter.
-- Withdrawals from a second computer of which the first never heard, until the second looks and raises the old alarm.
+- Withdrawals from a second computer of which the first never heard. A person must repeat them before confirming.
 
 ## What it costs
 

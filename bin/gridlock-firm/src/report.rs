@@ -181,7 +181,7 @@ pub fn warning_of_held_back(held_back: &HeldBack) -> String {
 
 pub fn describe_closed(run: RunId) -> String {
     format!(
-        "Run {run} has closed, and may still set off what your book had then. Wait for it before you pay."
+        "Run {run} has closed, and may still set off what your book had then. Wait for it before you confirm."
     )
 }
 
@@ -200,7 +200,8 @@ pub fn describe_second_result(run: RunId) -> String {
 pub fn describe_restoration(kept_through: RunId, known_through: RunId, first_run: RunId) -> String {
     format!(
         "The operators have restored the cooperative from a backup of run {kept_through}, and it goes on with run \
-         {first_run}. Your book must be sent again, which `watch` does by itself. Your statements stay in force. If a \
+         {first_run}. Your book must be sent again, which `watch` does by itself. Its invoices then wait for \
+         `confirm --all`: first withdraw what any other computer of yours has paid or withdrawn. Your statements stay in force. If a \
          run came between {known_through} and {first_run}, its statement is lost: ask the operators, and then book what \
          your partners' notices show of it before you pay. Give your partners your notices of runs after {kept_through}."
     )

@@ -544,6 +544,47 @@ fn the_second_half_of_a_bill_is_paid_once() {
     );
 }
 
+/// A batch that lists its transfers fits. One that does not may be any payment, even if it has just the run's sum.
+#[test]
+fn a_batch_entry_of_a_run_brings_none_of_its_bills_back() {
+    let transfer = |number, euros| {
+        format!(
+            "<TxDtls><Amt Ccy='EUR'>{euros}</Amt><RltdPties><Cdtr><Nm>Bravo</Nm></Cdtr></RltdPties>\
+             <RmtInf><Ustrd>{number}</Ustrd></RmtInf></TxDtls>"
+        )
+    };
+    for (listed, offer) in [
+        (transfer("RE41", 600) + &transfer("RE42", 50), "RE43=650"),
+        (transfer("RE41", 600), ""),
+        (String::new(), ""),
+    ] {
+        let a = Desk::new().with_a_sale();
+        a.run("contact Bravo B");
+        issue(&a, "RE41=1000 RE42=50", 20, "");
+        issue(&a, "RE43=650", 25, "");
+        a.run("send inbox");
+        a.night("RE41=400");
+        a.run(&due_by(&a, 20));
+        assert_eq!(lines(&a), "RE41=600 RE42=50");
+        let entry = format!(
+            "<Ntry><Amt Ccy='EUR'>650</Amt><CdtDbtInd>DBIT</CdtDbtInd><BookgDt><Dt>{}</Dt></BookgDt>\
+             <NtryDtls><Btch><NbOfTxs>2</NbOfTxs></Btch>{listed}</NtryDtls></Ntry>",
+            a.date(0)
+        );
+        a.write(
+            "inbox/bank.xml",
+            &format!("<Document><BkToCstmrStmt><Stmt>{entry}</Stmt></BkToCstmrStmt></Document>"),
+        );
+        a.run("send inbox");
+        assert_eq!(a.offer(), offer);
+        assert_eq!(a.error_of(&due_by(&a, 21)), "nothing_to_pay");
+        a.run("confirm --all");
+        assert_eq!(a.offer(), "RE43=650");
+        a.run(&due_by(&a, 25));
+        assert_eq!(lines(&a), "RE43=650");
+    }
+}
+
 #[test]
 fn a_run_outlasts_a_restoration_from_before_it() {
     let a = after_a_setoff();
@@ -558,20 +599,21 @@ fn a_run_outlasts_a_restoration_from_before_it() {
 }
 
 #[test]
-#[should_panic(
-    expected = "known bug: a restoration undoes the payment run of a computer that was never seen"
-)]
 fn so_does_that_of_a_second_computer() {
     let a = after_a_setoff();
     let backup = a.cooperative.back_up();
-    a.recovered("laptop").run(&due_by(&a, 0));
+    let laptop = a.recovered("laptop");
+    laptop.run("contact Landlord --not-a-member");
+    laptop.run(&due_by(&a, 0));
+    propose(&a, "M1", &[("Landlord", "900.00", "Rent")]);
+    laptop.run(BY_PROPOSAL);
     a.cooperative.restore_from(&backup);
-    a.attempt("send");
-    assert_eq!(
-        a.offer(),
-        "",
-        "known bug: a restoration undoes the payment run of a computer that was never seen"
-    );
+    a.run("send");
+    a.send_booked(1, "RE1=600 RE3=70 RE4=300");
+    assert_eq!([a.offer(), a.error_of(&due_by(&a, 0))], ["", "nothing_to_pay"]);
+    let by_hand = a.attempt("pay --counterparty B --number RE3 --open 70 --booked-through 1");
+    assert_eq!(by_hand[0]["bills"][0]["code"], "missing_marks");
+    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
 }
 
 #[test]

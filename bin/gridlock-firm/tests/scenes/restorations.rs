@@ -29,6 +29,8 @@ fn watch_tells_what_is_lost_and_sends_the_lost_book_again_less_the_lost_run() {
     assert_eq!(a.offer(), "");
 
     assert!(tells_of_it(&a.watch("open.csv")));
+    assert_eq!((a.offer(), a.run("status")["is_saved"].take()), (String::new(), json!(true)));
+    a.run("confirm --all");
     assert_eq!(a.offer(), "1=5 >3=5");
     assert!(!tells_of_it(&a.watch("open.csv")));
     a.night("1=2 >3=2");
@@ -48,6 +50,7 @@ fn a_book_is_not_called_saved_until_it_is_sent_again() {
     assert_eq!(status["is_saved"], false);
     assert_eq!(status["restoration"], json!({"kept_through": 1, "known_through": 2, "first_run": first_run}));
     a.run("send");
+    a.run("confirm --all");
     assert_eq!((a.offer(), a.run("status")["is_saved"].take()), ("1=9 2=10 >3=9".into(), json!(true)));
 }
 
@@ -67,7 +70,7 @@ fn a_setoff_from_before_the_gap_is_still_recent() {
     a.night("1=4 >3=4");
     a.run("status");
     a.cooperative.restore_from(&backup);
-    a.run("send");
+    a.run("confirm --all");
     a.quiet_nights(3);
     a.try_to_send("1=8 2=10 >3=5", "--booked-through 2 --as-stated");
     assert_eq!(a.offered("1"), 5);
@@ -79,12 +82,12 @@ fn a_second_restore_from_the_same_backup_keeps_both_lost_runs() {
     let mut runs = vec![1];
     for _ in 0..2 {
         runs.push(a.cooperative.restore_from(&backup).0);
-        a.run("send");
+        a.run("confirm --all");
         a.night("1=2 >3=2");
         a.run("status");
     }
     a.cooperative.restore_from(&backup);
-    a.run("send");
+    a.run("confirm --all");
     assert!(runs.is_sorted_by(|earlier, later| earlier < later));
     assert_eq!((a.offer(), a.run("status")["statements"].take()), ("1=5 2=10 >3=5".into(), json!(runs)));
 }
@@ -114,6 +117,31 @@ fn the_first_computer_starts_afresh_too_once_it_has_seen_a_second() {
     office.cooperative.restore_from(&backup);
     office.attempt("send");
     assert_eq!(office.offered("2"), 0);
+}
+
+#[test]
+fn nor_does_it_offer_what_a_second_that_it_has_never_seen_has_withdrawn() {
+    let (office, backup) = backed_up();
+    office.recovered("laptop").withdraw("2");
+    office.cooperative.restore_from(&backup);
+    office.watch("open.csv");
+    office.send_booked(1, &format!("1=9 2=10 >3=9 4=7@{}", office.date(0)));
+    assert_eq!(office.offer(), "");
+    office.quiet_nights(1);
+    office.send_booked(1, &format!("1=9 2=10 >3=9 5=8@{}", office.date(0)));
+    assert_eq!(office.offer(), "5=8");
+}
+
+#[test]
+fn the_answer_to_a_restore_is_no_word_on_what_is_booked() {
+    let a = Desk::new();
+    a.send("1=10 >3=10");
+    a.night("1=2 >3=2");
+    let backup = a.cooperative.back_up();
+    a.watch_export("1=5 >3=10");
+    a.cooperative.restore_from(&backup);
+    a.run("confirm --all");
+    assert_eq!(a.offer(), ">3=8");
 }
 
 #[test]
@@ -152,7 +180,7 @@ fn a_lost_setoff_that_only_one_partner_knows_is_not_made_again_and_the_other_get
         a.run("status");
 
         a.cooperative.restore_from(&backup);
-        [&a, &b].iter().for_each(|desk| _ = desk.run("send"));
+        [&a, &b].iter().for_each(|desk| _ = desk.run("confirm --all"));
         assert_eq!(a.cooperative.night(u64::MAX), 0);
 
         a.run("notice --counterparty B --run 2 --out notice.txt");

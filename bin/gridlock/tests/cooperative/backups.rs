@@ -166,6 +166,7 @@ fn the_guides_drill_brings_a_cooperative_back_without_a_seed() {
         let events = workdir.watch(firm, "");
         assert!(events.iter().any(|it| it["restoration"]["kept_through"] == 2), "{events:?}");
         assert_eq!(workdir.run(&format!("firm status --dir {firm}")).unwrap()["is_saved"], true);
+        workdir.run(&format!("firm confirm --all --dir {firm}")).unwrap();
         assert_eq!(workdir.offered(firm), [7000]);
     }
     assert_eq!(

@@ -183,6 +183,14 @@ impl Firm {
 
     /// The sheet from which the next book is made.
     pub(super) fn sheet_of(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
+        let mut sheet = self.known_sheet(newest)?;
+        if newest.is_some_and(|it| self.is_from_before_a_restoration(&it)) {
+            sheet.doubt_all(self.today());
+        }
+        Ok(sheet)
+    }
+
+    fn known_sheet(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
         if let Some(noticed) = self.books_lost_at()? {
             let at_hand = self.books_at_hand()?;
             let mut sheet = start_afresh(at_hand.iter().map(|book| book.sheet.clone()), false, noticed);

@@ -63,7 +63,7 @@ impl fmt::Display for HeldBack {
             Reason::PaidUnderAnotherId => describe(Doubt::AnotherId, f),
             Reason::MissingMarks => write!(
                 f,
-                "may have been withdrawn, given a pay day or credited in a book that is lost or had no room for that. \
+                "may have been paid, withdrawn, given a pay day or credited in a book that is lost or had no room for that. \
                  Repeat those that you gave"
             ),
             Reason::Raised => write!(

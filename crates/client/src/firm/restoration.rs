@@ -43,9 +43,14 @@ impl Firm {
         Ok(days.max(runs) < expiry && !was_ended)
     }
 
-    /// Whether a restoration may have taken later books of another computer, with their withdrawals.
+    /// Then a computer that this one has never seen may have paid its bills, and a lost run may have set them off.
+    pub(super) fn is_from_before_a_restoration(&self, book: &Admitted) -> bool {
+        self.gap_after(book.made_for).is_some()
+    }
+
+    /// Whether a restoration may have taken later books of a computer that is known to send.
     pub(super) fn may_have_lost_successors(&self, newest: &Admitted) -> Result<bool, Error> {
-        if self.gap_after(newest.made_for).is_none() {
+        if !self.is_from_before_a_restoration(newest) {
             return Ok(false);
         }
         let mut has_a_rival = self.is_a_strangers(newest)?;

@@ -28,6 +28,13 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool,
 }
 
 impl Sheet {
+    /// For a sheet that is believed, and whose successors may be lost. All that it has waits for a person's word.
+    pub(crate) fn doubt_all(&mut self, today: Day) {
+        self.marks_lost_on = self.marks_lost_on.max(Some(today));
+        self.other_transfers.lose_through(Some(today));
+        self.rows.values_mut().filter(|row| row.is_in_files()).for_each(|row| row.lacks_marks = true);
+    }
+
     /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day or a payment
     /// becomes a withdrawal, and a person can undo it all.
     pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {

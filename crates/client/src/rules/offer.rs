@@ -87,7 +87,7 @@ pub enum Reason {
     BilledAnew,
     /// A paid row has its number, under another firm's id.
     PaidUnderAnotherId,
-    /// It is from before a fresh start, and a book is lost that may have withdrawn or credited it.
+    /// It is from before a fresh start or a restoration, and a book is lost that may have withdrawn or credited it.
     MissingMarks,
     /// Its amount is above what its last setoff left. It offers that remainder.
     Raised,
@@ -230,7 +230,7 @@ impl<'a> Reckoning<'a> {
             (Some(Closed::Credited { .. }), _) => (Reason::Credited, RunId(0)),
             (Some(_), _) => (Reason::Closed, RunId(0)),
             _ if line.missing.is_some() => (Reason::MissingStatement, line.missing.unwrap_or_default()),
-            _ if row.lacks_marks => (Reason::MissingMarks, RunId(0)),
+            _ if row.lacks_marks && !may_be_booked => (Reason::MissingMarks, RunId(0)),
             _ if facts.at_stake.is_none() => (Reason::MissingBook, facts.published.next()),
             (_, Some(Doubt::NotItsRemainder { run, .. })) if may_be_booked => (Reason::MayBeBooked, run),
             (

@@ -142,6 +142,9 @@ pub enum NoFigure {
     /// The debt may have been renumbered, billed anew or mistyped.
     #[error("run {0} is not booked, and set off another number or id that may be the same debt")]
     SetOffElsewhere(RunId),
+    /// See [`Row::lacks_marks`].
+    #[error("a book or a run that is lost may have paid it or set it off")]
+    MissingMarks,
     /// A payment run has it.
     #[error("it is in payment run {0}")]
     InPaymentRun(u32),
@@ -183,6 +186,7 @@ impl NoFigure {
             Self::NotPublished(_) => "not_published",
             Self::MissingStatement(_) => "missing_statement",
             Self::SetOffElsewhere(_) => "set_off_elsewhere",
+            Self::MissingMarks => "missing_marks",
             Self::InPaymentRun(_) => "in_payment_run",
             Self::PaidBefore => "paid_before",
             Self::Withdrawn => "withdrawn",
@@ -336,6 +340,9 @@ impl<'a> Reckoning<'a> {
             return Err(NoFigure::WaitsForRun(facts.published.next()));
         }
         let row = sheet.rows.get(&key).filter(|row| row.is_in_files());
+        if row.is_some_and(|row| row.lacks_marks) {
+            return Err(NoFigure::MissingMarks);
+        }
         let paid = sheet.rows.get(&key).and_then(|row| row.paid);
         let outdated_cents =
             paid.or(sheet.settled.has(key).then_some(Paid::SETTLED)).and_then(|it| it.outdated_cents);

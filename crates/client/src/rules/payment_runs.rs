@@ -184,7 +184,6 @@ impl Sheet {
             let may_be_paid = row.paid.is_some_and(|it| it.way == Way::ByHand)
                 || row.doubts.contains(&Doubt::WentThroughPay)
                 || matches!(row.closed, Some(Closed::Paid | Closed::Gone))
-                || row.lacks_marks
                 || row.has_risen();
             let is_out_of_date = row.exported.is_some_and(|it| {
                 let file = self.exports.iter().find(|file| it.file == Some(file.id));
@@ -193,6 +192,7 @@ impl Sheet {
             });
             match row.transfer() {
                 Some(transfer) => Some(NoFigure::InPaymentRun(transfer.run)),
+                None if row.lacks_marks => Some(NoFigure::MissingMarks),
                 None if may_be_paid => Some(NoFigure::PaidBefore),
                 None if row.is_withdrawn => Some(NoFigure::Withdrawn),
                 None if row.is_collected => Some(NoFigure::Collected),

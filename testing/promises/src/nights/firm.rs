@@ -285,10 +285,14 @@ impl Firm {
         as_stated: bool,
     ) -> anyhow::Result<Result<Vec<Invoice>, String>> {
         let at = cooperative.clock.now();
-        let (printed, complaint) =
+        let (mut printed, complaint) =
             cooperative.try_call(&format!("firm send --dir {} {words}", self.folder()))?;
         if let Some(complaint) = complaint {
             return Ok(Err(complaint));
+        }
+        // After a restore. No other computer has sent for this firm.
+        if rows(&printed["held_back"]).any(|it| it["code"] == "missing_marks") {
+            printed = insist(cooperative, &self.folder(), "confirm --all")?;
         }
         self.last_said.set((said, as_stated));
         let run = cooperative.night_of(&printed["saved"]["run"])?;
