@@ -66,3 +66,9 @@ The wait first hid a weightier one: `confirm --all` then answered for an amount 
 A public program's tests mark a paid e-SLOG invoice as we read it: the way of payment 2, and an amount due of 0. We did not see the standard's own text.
 
 A bank's batch entry beside a payment run needed no change, and has a test. One that lists its transfers fits. Any other stops the firm's bills, even if it has just the run's sum, since another bill may have that too.
+
+## An e-invoice with a credit note
+
+A run left it out, so a bill of the made-up month was never paid. No amount of a note was kept.
+
+Letting `confirm --all` cover it would have put the rest on offer again, on a reading that nobody had seen. Instead the row keeps its net amount for `pay` alone. That needs a credit note which fits, names only that e-invoice, and has had nothing paid out. Any further evidence, or the file's going, ends it. A note that comes after the bill has dropped out does not fit, and still needs `--open`.

@@ -211,9 +211,6 @@ impl Round<'_> {
             }
         }
         let queued = self.try_again(account).and(queued);
-        if self.has_nothing_to_close(account)? {
-            session.firm.dequeue()?;
-        }
         let has_files = self.done.sent.is_some();
         if session.firm.has_unsaved_changes()?
             || (has_files && account.is_some_and(Firm::was_sent_during_a_run))
@@ -230,16 +227,6 @@ impl Round<'_> {
         let saved_for = firm.first_and_last_receipts()?.map(|[_, last]| last.admission.run);
         let is_for_an_earlier_run = saved_for.zip(account).is_some_and(|(run, it)| run < it.open_run);
         Ok(is_for_an_earlier_run && firm.sheet()?.due_within_days.is_some())
-    }
-
-    /// Refused files can only close, so a firm's first ones would make an empty book. Evidence is kept for later ones.
-    fn has_nothing_to_close(&self, account: Option<&Account>) -> Result<bool> {
-        let firm = &self.session.firm;
-        Ok(self.done.is_refused
-            && self.import.as_ref().is_some_and(|it| it.evidence.is_empty())
-            && account.is_some_and(|it| it.book.is_none())
-            && firm.saved_book()?.is_none()
-            && firm.sheet()?.rows.is_empty())
     }
 
     /// Each try would use up one of the run's books, so rejected files wait until the rules would take them.

@@ -148,3 +148,34 @@ fn a_first_export_with_an_unknown_contact_saves_no_book_and_asks_who_that_is() {
     assert_eq!(overview(&a, "--send")[0], json!(["D", true, [], []]));
     assert_eq!(a.cooperative.offer("D").len(), 1);
 }
+
+#[test]
+fn nor_does_it_beside_a_credit_note_or_during_an_outage_and_the_note_still_counts() {
+    for is_an_outage in [false, true] {
+        let a = Desk::new();
+        a.write("inbox/open.csv", "side,name,counterparty,number,amount\npayable,Dairy,,1,10.00\n");
+        a.credit("G1=4", Some("41"));
+        if is_an_outage {
+            crate::outages::during_an_outage(&a, || drop(a.watch("inbox")));
+        }
+        a.watch("inbox");
+        assert!(a.cooperative.newest_book("A").is_none());
+        a.remove("inbox/open.csv");
+        a.discard("G1");
+        a.issue("41=10 C/42=5");
+        a.watch("inbox");
+        assert_eq!(a.offer(), "C/42=5");
+    }
+}
+
+#[test]
+fn such_files_are_sent_at_once_if_another_computer_has_a_book() {
+    let a = Desk::new();
+    let laptop = a.another("laptop");
+    a.issue("41=10 C/42=5");
+    a.run("send inbox");
+    a.write("inbox/open.csv", "side,name,counterparty,number,amount\npayable,Dairy,,1,10.00\n");
+    a.credit("G1=4", Some("41"));
+    laptop.watch("inbox");
+    assert_eq!(a.offered("41"), 0);
+}

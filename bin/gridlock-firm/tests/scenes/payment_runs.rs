@@ -394,6 +394,50 @@ fn nor_does_a_run_by_the_day() {
     assert_eq!(lines(&a), "RE2=70");
 }
 
+/// The bill 41 of 1,000 has had a setoff of 100, and then a credit note of 200.
+fn with_a_credited_einvoice() -> Desk {
+    let a = Desk::new().with_a_sale();
+    issue(&a, "41=1000 42=50", 20, "");
+    a.run("send inbox");
+    a.night("41=100");
+    a.credit("G1=200", Some("41"));
+    a.run("send inbox");
+    assert_eq!(a.offer(), "42=50");
+    a
+}
+
+#[test]
+fn an_einvoice_is_paid_less_its_credit_note() {
+    let a = with_a_credited_einvoice();
+    a.run("send inbox");
+    a.another("laptop").run(&due_by(&a, 20));
+    assert_eq!(lines(&a), "41=700 42=50");
+    a.run("send inbox");
+    assert_eq!(a.run(&due_by(&a, 20))["is_repeated"], true);
+    a.credit("G2=10", Some("41"));
+    a.run("send inbox");
+    assert_eq!(a.error_of(&due_by(&a, 20)), "payment_run_outdated");
+}
+
+#[test]
+fn but_not_if_anything_else_may_have_lowered_it() {
+    let changes: [fn(&Desk); 4] = [
+        |a| a.credit("G2=10", Some("41")),
+        |a| a.credit("G2=10", None),
+        |a| a.correct("K1=800", Some("41")),
+        |a| a.discard("41"),
+    ];
+    for change in changes {
+        let a = with_a_credited_einvoice();
+        change(&a);
+        a.run("send inbox");
+        issue(&a, "41=1000", 20, "");
+        a.run("send inbox");
+        a.attempt(&due_by(&a, 20));
+        assert!(!a.path("run.csv").exists() || !lines(&a).contains("41="));
+    }
+}
+
 /// Proposes to pay so many euros of a bill less so many of the credit G1, and gives what is left out.
 fn net_of_g1(a: &Desk, number: &str, euros: u64, credit: u64) -> String {
     let text = document("CINV", number, "RmtdAmt", &format!("{euros}.00"))

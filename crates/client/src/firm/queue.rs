@@ -86,6 +86,8 @@ impl Firm {
         let is_pressing = match change {
             Change::Pad(_) => false,
             Change::Choose(_) | Change::DueWithin(_) => base > 0,
+            // They would make an empty first book.
+            Change::Files(ref files) if files.can_only_close() => base > 0,
             _ => true,
         };
         let entry = self.write_entry(change, base, is_pressing)?;
@@ -159,10 +161,9 @@ impl Firm {
         {
             return Ok(true);
         }
-        // A choice can wait only as long as no book is known.
-        let has_a_choice =
-            self.queue_with(&[])?.iter().any(|entry| matches!(entry.change, Change::Choose(_)));
-        Ok(has_a_choice && self.newest()?.is_some())
+        // A choice, and files that only close, can wait only as long as no book is known.
+        let is_due = |entry: &Entry| matches!(entry.change, Change::Choose(_) | Change::Files(_));
+        Ok(self.newest()?.is_some() && self.queue_with(&[])?.iter().any(is_due))
     }
 
     /// Makes these all that is open, as of now. Whatever is left out counts as paid.

@@ -235,6 +235,8 @@ pub struct Evidence {
     pub words: Vec<u64>,
     /// By how much. If that is not known, it does not fit.
     pub cents: Option<u64>,
+    /// It is a credit note of which nothing has been paid out, so it lowers what is owed by just that much.
+    pub is_exact: bool,
     /// The amount of a bank entry, even if that may be for other invoices than it names.
     pub entry_cents: Option<u64>,
     /// That of a bank entry. It may quote invoices that are yet to come.
@@ -283,7 +285,7 @@ impl Files {
     }
 
     /// Nothing is added but by a person.
-    pub(super) fn can_only_close(&self) -> bool {
+    pub(crate) fn can_only_close(&self) -> bool {
         (self.sender, self.extent) == (Sender::Watch, Extent::Addition)
     }
 

@@ -1,5 +1,5 @@
 //! Credit notes, corrections, bank entries and added payments. Each takes out the bills that it names, once, and no amount
-//! of it is kept. One that does not [fit](Evidence) *stops* its account, or its side.
+//! of it is offered. One that does not [fit](Evidence) *stops* its account, or its side.
 //!
 //! A later list ends that for its own rows. E-invoices each need a confirmation, also those that are yet to come.
 
@@ -77,6 +77,7 @@ impl Files {
                 numbers: Vec::new(),
                 words: vec![key.number],
                 cents: Some(cents),
+                is_exact: false,
                 entry_cents: None,
                 text: String::new(),
                 day: None,
@@ -242,6 +243,11 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
     }
     for key in own.iter().copied().chain(unknown).chain(swapped) {
         take_out(sheet, key, evidence, evidence.cents >= Some(billed), files, facts);
+    }
+    let only = own.first().filter(|it| own.len() == 1 && evidence.numbers == [it.number]);
+    if let Some(row) = only.filter(|_| fits && evidence.is_exact).and_then(|key| sheet.rows.get_mut(key)) {
+        row.net_cents =
+            row.lone_einvoice().zip(evidence.cents).and_then(|(it, cents)| it.cents.checked_sub(cents));
     }
     if fits { Vec::new() } else { scopes }
 }

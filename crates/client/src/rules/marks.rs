@@ -238,6 +238,7 @@ impl Sheet {
         row.is_withdrawn = false;
         row.paid = None;
         row.closed = None;
+        row.net_cents = None;
         row.lacks_marks = false;
         row.lowest_cents = None;
         row.agreed_through = facts.published;

@@ -15,7 +15,7 @@
 //! | 2 | Each side has one newest list. An export supersedes by all its rows, and an empty one for both sides. Equal contents renew nothing. | `exports`, `copies` |
 //! | 3 | A person's sending renews a bill's e-invoice only before it is due. A program's never does. | `einvoices` |
 //! | 4 | A list must add up: no number rises or returns, one with a new setoff stands at just its remainder, and no credit vanishes. Otherwise its account waits. | `lists`, `doubts`, `booked` |
-//! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence`, `seen`, `quoted` |
+//! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is offered. | `evidence`, `seen`, `quoted` |
 //! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
 //! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. No amount is in two payment runs. | `paying`, `outdating`, `payment_runs`, `taken_credits`, `other_transfers` |

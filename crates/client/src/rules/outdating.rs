@@ -9,7 +9,8 @@ use super::{Closed, Doubt, Facts, Key, Row, Sheet};
 struct Standing {
     /// Its line less its own credit, if they have either.
     cents: Option<i128>,
-    closed: Option<Closed>,
+    /// With its [net amount](Row::net_cents), which any further evidence ends.
+    closed: Option<(Closed, Option<u64>)>,
     doubts: BTreeSet<Doubt>,
 }
 
@@ -43,10 +44,17 @@ impl Sheet {
     fn standings(&self, facts: &Facts) -> HashMap<Key, Standing> {
         let standing = |(key, row): (&Key, &Row)| {
             row.paid?.figure.filter(|it| it.cents > 0)?;
-            let line = row.line(key, facts).filter(|_| row.is_in_files());
+            let line = row.net_line(key, facts).filter(|_| row.is_in_files());
             let credit = self.credits.get(key).map(|&cents| -i128::from(cents));
             let cents = line.into_iter().chain(credit).reduce(|line, credit| line + credit);
-            Some((*key, Standing { cents, closed: row.closed, doubts: row.doubts.clone() }))
+            Some((
+                *key,
+                Standing {
+                    cents,
+                    closed: row.closed.map(|it| (it, row.net_cents)),
+                    doubts: row.doubts.clone(),
+                },
+            ))
         };
         self.rows.iter().filter_map(standing).collect()
     }

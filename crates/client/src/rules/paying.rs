@@ -286,10 +286,17 @@ impl Row {
     /// Whether the files have it as open, and nothing speaks against them.
     pub(super) fn is_plain(&self) -> bool {
         self.is_in_files()
-            && self.closed.is_none()
+            && (self.closed.is_none() || (self.net_cents.is_some() && self.exported.is_none()))
             && self.doubts.is_empty()
             && !self.lacks_marks
             && !self.has_risen()
+    }
+
+    /// Its line, after the credit note that it may have had.
+    pub(super) fn net_line(&self, key: &Key, facts: &Facts) -> Option<i128> {
+        let credited =
+            self.lone_einvoice().zip(self.net_cents).map_or(0, |(it, net)| it.cents.saturating_sub(net));
+        Some(self.line(key, facts)? - i128::from(credited))
     }
 }
 
@@ -372,7 +379,7 @@ impl<'a> Reckoning<'a> {
 
     fn by_the_files(&self, key: Key, row: &Row) -> Result<u64, NoFigure> {
         let Self { sheet, facts, booked, .. } = *self;
-        let line = row.line(&key, facts).filter(|_| row.is_plain()).ok_or(NoFigure::NeedsAmount)?;
+        let line = row.net_line(&key, facts).filter(|_| row.is_plain()).ok_or(NoFigure::NeedsAmount)?;
         let basis = row.exported.map_or(sheet.basis_of(key.side), |it| it.basis);
         let missing =
             if row.exported.is_some() { facts.missing_after(basis) } else { row.unknown_run(facts) };

@@ -118,7 +118,7 @@ impl Sheet {
             let credit_cents = credit.as_deref().map_or(0, |&it| it.min(cents));
             credit.into_iter().for_each(|it| *it -= credit_cents);
             let row = self.row(bill.key);
-            let line = row.line(&bill.key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
+            let line = row.net_line(&bill.key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
             let Some(paid) = &mut row.paid else { continue };
             paid.figure = Some(Figure { cents, open_cents: bill.cents, booked: paying.booked });
             if cents > 0 {

@@ -201,6 +201,9 @@ pub struct Row {
     pub paid: Option<Paid>,
     /// Files have taken it out.
     pub closed: Option<Closed>,
+    /// What its e-invoice comes to after the credit note that has done so, if that fitted and named no other. It gives a
+    /// figure to pay, and never an offer.
+    pub net_cents: Option<u64>,
     /// The latest published run when it was taken out in any of those three ways.
     pub out_after: RunId,
     /// It may have had a mark that is lost. Only a person lifts this too.
@@ -393,6 +396,7 @@ impl Row {
     /// A file that goes tells less than a payment, and that less than a note.
     pub(super) fn close(&mut self, how: Closed, facts: &Facts) {
         self.note_going_out(facts);
+        self.net_cents = None;
         self.closed = match (self.closed, how) {
             (Some(_), Closed::Gone) | (Some(Closed::Credited { .. }), Closed::Paid) => self.closed,
             _ => Some(how),
