@@ -51,6 +51,8 @@ Those bills get no figure from `pay` either, with or without an amount. So a deb
 
 It costs every firm one answer after a disaster, and until then the cooperative clears only new invoices. Five scenes, the drill and the checker of histories gained that `confirm`.
 
+[The check of the promises](../checks/README.md) found two more faults of a restore. A folder that started afresh forgot its payment runs, and gave their numbers to other files. It now keeps those of its own newest book, and after a new key their count. And only some commands had a fetched statement attested, so a lost run could have no notice. Now every sending asks, when it would hang up.
+
 The wait first hid a weightier one: `confirm --all` then answered for an amount that may or may not show a setoff, which needs `--open`. That now goes first.
 
 ## Notes that say "paid", and batches

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::failure::Failure;
 use crate::invitations::credits_with;
 use crate::report::partner_of;
-use crate::session::{BRIEFLY, Session};
+use crate::session::Session;
 
 /// One firm's open invoices with another, as that other would list them.
 #[derive(Serialize, Deserialize)]
@@ -59,7 +59,7 @@ struct Credits {
 
 /// So that both firms mean the same moment. Without the servers it is that of the last fetch.
 async fn fetch(session: &Session) -> Result<()> {
-    match session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await {
+    match session.fetch_briefly().await {
         Ok(_) | Err(Error::NoQuorum(_)) => Ok(()),
         Err(error) => Err(error.into()),
     }

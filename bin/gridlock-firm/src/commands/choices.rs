@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::saving::{Told, account, save};
 use super::{Output, count};
 use crate::failure::Failure;
-use crate::session::{BRIEFLY, Session};
+use crate::session::Session;
 
 /// What is not named stays as it is. A book that has been saved is sent again at once. The defaults suit a firm that
 /// looks at its statements every week.
@@ -58,7 +58,7 @@ pub async fn choose(session: &Session, args: Choose, out: &Output) -> Result<()>
     if is_named {
         session.choose(choosing, due_within)?;
     } else {
-        firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
+        session.fetch_briefly().await.ok();
     }
     if !is_named || !has_a_book(session, out).await.context("your choices are kept here, but not saved")? {
         let (report, text) = describe(&firm.sheet()?);

@@ -65,6 +65,8 @@ pub async fn save_showing(session: &Session, show: impl FnMut(&Receipt)) -> Resu
 /// Call it whatever came of a sending. A book is saved after a rejection too, and servers must not tell the two apart.
 pub async fn linger(session: &Session) {
     session.firm.client().linger(LINGER).await;
+    // The sending may have fetched statements. This comes when the hang-up would, so it shows no more than that.
+    session.fetch_attestations().await;
 }
 
 pub fn explain(error: Error) -> anyhow::Error {

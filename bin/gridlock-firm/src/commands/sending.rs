@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::paths::Paths;
 use crate::reading::{self, Given};
 use crate::report;
-use crate::session::{BRIEFLY, Session, is_an_export};
+use crate::session::{Session, is_an_export};
 
 #[derive(clap::Args)]
 pub struct Files {
@@ -49,7 +49,7 @@ impl Files {
 pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()> {
     let given = args.files.paths().read()?.context("name the files to check")?;
     let mut import = session.import(&given.sources)?;
-    let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
+    let fetched = session.fetch_briefly().await;
     session.check_members(&mut import).await?;
     args.check_against_the_book(session, &mut import)?;
     let account = fetched.ok().and_then(|it| it.account);
@@ -268,7 +268,7 @@ impl Send {
 async fn send_again(session: &Session, out: &Output) -> Result<()> {
     let firm = &session.firm;
     if firm.saved_book()?.is_none() && !firm.has_unsaved_changes()? {
-        firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
+        session.fetch_briefly().await.ok();
         ensure!(firm.saved_book()?.is_some(), Failure::new("no_invoices", "name the files to send"));
     }
     let has_changes = firm.has_unsaved_changes()?;

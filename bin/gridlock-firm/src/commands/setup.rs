@@ -13,7 +13,7 @@ use super::Output;
 use super::count;
 use crate::Modes;
 use crate::failure::Failure;
-use crate::session::{BRIEFLY, Folder, Session, contacts_in};
+use crate::session::{Folder, Session, contacts_in};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -332,7 +332,7 @@ pub async fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> 
     ensure!(args.at_least <= Some(most), "the charter allows {most} at most");
     let mut padding =
         Padding { min_slots_a_side: args.at_least.unwrap_or(0), hide_partners: args.hide_partners };
-    let fetch = async || session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok()?.account;
+    let fetch = async || session.fetch_briefly().await.ok()?.account;
     if args.at_least.is_some() || args.hide_partners {
         session.firm.set_padding(padding)?;
         let account = fetch().await;

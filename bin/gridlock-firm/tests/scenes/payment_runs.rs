@@ -643,7 +643,38 @@ fn a_run_outlasts_a_restoration_from_before_it() {
 }
 
 #[test]
-fn so_does_that_of_a_second_computer() {
+fn and_one_after_which_the_folder_starts_afresh() {
+    let a = after_a_setoff();
+    propose(&a, "M1", &[("Bravo", "70.00", "RE3"), ("Landlord", "900.00", "Rent")]);
+    a.run(BY_PROPOSAL);
+    a.recovered("laptop").run("send");
+    a.night("");
+    let backup = a.cooperative.back_up();
+    a.run("status");
+    a.cooperative.restore_from(&backup);
+    assert_eq!(a.run("send")["is_a_fresh_start"], true);
+    a.send_booked(1, "RE1=600 RE3=70 RE4=300");
+    a.run("confirm --all");
+    let by_hand = a.attempt("pay --counterparty B --number RE3 --open 70 --booked-through 1");
+    assert_eq!(by_hand[0]["bills"][0]["code"], "in_payment_run");
+    assert_eq!(a.run(&due_by(&a, 0))["payment_run"], 101);
+    assert_eq!(lines(&a), "RE1=600 RE4=300");
+    assert_eq!(a.run("pay --cancel 1")["count"], 1);
+}
+
+#[test]
+fn no_number_is_given_to_a_second_run_after_a_new_key() {
+    let a = Desk::new();
+    a.send(&format!("1=10 2=20@{}", a.date(1)));
+    a.run(&due_by(&a, 0));
+    a.replace_key();
+    a.run("recover");
+    a.send(&format!("2=20@{}", a.date(1)));
+    assert_eq!(a.run(&due_by(&a, 1))["payment_run"], 2);
+}
+
+#[test]
+fn a_restoration_does_not_undo_the_run_of_a_computer_that_was_never_seen() {
     let a = after_a_setoff();
     let backup = a.cooperative.back_up();
     let laptop = a.recovered("laptop");

@@ -193,3 +193,23 @@ fn a_lost_setoff_that_only_one_partner_knows_is_not_made_again_and_the_other_get
         }
     }
 }
+
+#[test]
+fn whichever_command_has_fetched_a_lost_run_it_can_be_given_notice_of() {
+    for line in [
+        "pay --counterparty B --number 2",
+        "withdraw --counterparty B --number 2",
+        "send",
+        "check open.csv --booked-through 0",
+        "choose",
+        "recover",
+    ] {
+        let (a, backup) = backed_up();
+        a.night("1=4 >3=4");
+        a.run(line);
+        let is_fetched = gridlock_client::Firm::open(&a.folder()).unwrap().runs().unwrap().len() == 2;
+        a.cooperative.restore_from(&backup);
+        assert!(is_fetched, "{line}");
+        a.run("notice --counterparty B --run 2 --out notice.txt");
+    }
+}

@@ -195,6 +195,11 @@ impl Firm {
             let at_hand = self.books_at_hand()?;
             let mut sheet = start_afresh(at_hand.iter().map(|book| book.sheet.clone()), false, noticed);
             at_hand.last().iter().for_each(|book| sheet.remember_amounts_of(&book.sheet, noticed.day));
+            at_hand
+                .last()
+                .into_iter()
+                .filter(|book| !book.is_under_an_earlier_key)
+                .for_each(|book| sheet.keep_payments_of(&book.sheet));
             return Ok(sheet);
         }
         let Some(newest) = newest else { return Ok(Sheet::default()) };
@@ -224,6 +229,11 @@ impl Firm {
                 let lacks_marks = may_be_outdated || self.lacks_a_book(&at_hand, newest.sequence)?;
                 let sheets = at_hand.iter().map(|book| book.sheet.clone());
                 let mut sheet = start_afresh(sheets, lacks_marks, newest.noticed);
+                if let Some(own) =
+                    book.as_deref().filter(|it| !it.is_under_an_earlier_key && it.format == Format::Current)
+                {
+                    sheet.keep_payments_of(&own.sheet);
+                }
                 // Earlier books have amounts that have rightly risen since.
                 let own = self.directory.sequences_with_receipts()?.pop();
                 for sequence in [newest.sequence].into_iter().chain(own) {

@@ -6,6 +6,9 @@ use gridlock_protocol::RunId;
 use super::{Closed, Doubt, EInvoice, Moment, OFFER_DAYS, Peak, Sheet, TakenCredit, lists::by_account};
 use crate::Choices;
 
+/// So a thief cannot use up the numbers of payment runs.
+const MOST_RUNS_BELIEVED: u32 = 1_000_000;
+
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
 /// restrictions and room from the sheets at hand, and no export from before the firm `noticed`. If one of its books
 /// is not accounted for, it `lacks_marks`.
@@ -32,6 +35,8 @@ impl Sheet {
     pub(crate) fn doubt_all(&mut self, today: Day) {
         self.marks_lost_on = self.marks_lost_on.max(Some(today));
         self.other_transfers.lose_through(Some(today));
+        // A lost book may have made payment runs, whose numbers no other file should get.
+        self.payment_runs_made = (self.payment_runs_made / 100 + 1).saturating_mul(100);
         self.rows.values_mut().filter(|row| row.is_in_files()).for_each(|row| row.lacks_marks = true);
     }
 
@@ -77,6 +82,7 @@ impl Sheet {
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
         }
+        self.payment_runs_made = self.payment_runs_made.max(other.payment_runs_made.min(MOST_RUNS_BELIEVED));
         self.other_transfers.add_all(&other.other_transfers, today);
         self.taken_credits.extend(other.taken_credits.iter().map(|&it| TakenCredit {
             run: 0,
@@ -102,6 +108,17 @@ impl Sheet {
                 self.row(key);
             }
         }
+    }
+
+    /// For a fresh start beside a sheet of the firm's own that may be out of date. What that has paid stays paid.
+    pub(crate) fn keep_payments_of(&mut self, own: &Self) {
+        for (&key, theirs) in own.rows.iter().filter(|(_, row)| row.paid.is_some()) {
+            self.row(key).paid = theirs.paid;
+        }
+        self.payment_runs.clone_from(&own.payment_runs);
+        self.payment_runs_made = self.payment_runs_made.max(own.payment_runs_made);
+        self.taken_credits.clone_from(&own.taken_credits);
+        self.other_transfers.clone_from(&own.other_transfers);
     }
 
     /// Takes what the last files of such a sheet showed, so that the next are compared with those. Their invoices are

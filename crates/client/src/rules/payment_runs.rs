@@ -108,8 +108,13 @@ impl Sheet {
         let day = facts.now.day;
         let others = self.other_transfers.passing(&paying.other_transfers, day);
         let others_digest = other_transfers::digest(&others);
-        let mut run =
-            PaymentRun { number: self.payment_runs_made + 1, request, day, bills: 0, others_digest };
+        let mut run = PaymentRun {
+            number: self.payment_runs_made.saturating_add(1),
+            request,
+            day,
+            bills: 0,
+            others_digest,
+        };
         let mut credits = self.credits_to_take_off(day);
         for (bill, cents) in paying.bills.iter().zip(figures) {
             let Ok(cents) = cents else { continue };
