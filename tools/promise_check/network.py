@@ -1,7 +1,8 @@
 """Slow links and slow names, inside a scene's own namespaces."""
+import collections
 import fcntl
 import os
-import queue
+import select
 import socket
 import struct
 import subprocess
@@ -13,27 +14,27 @@ class FarNetwork:
     """Delays every IP packet by half a round trip, or drops it. Server i listens on 10.0.0.i, and is called as 10.1.0.i."""
 
     def __init__(self, round_trip_ms):
-        self.round_trip_ms, self.is_lost, self.flying = round_trip_ms, lambda a, b: False, queue.Queue()
+        self.round_trip_ms, self.is_lost = round_trip_ms, lambda a, b: False
         self.tun = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self.tun, 0x400454CA, struct.pack("16sH", b"far", 0x1001))  # TUNSETIFF; IFF_TUN | IFF_NO_PI
         script = "".join(f"ip addr add 10.0.0.{i}/32 dev lo;" for i in [*range(1, 8), 100])
         subprocess.check_call(script + "ip link set far up mtu 9000; ip route add 10.1.0.0/24 dev far src 10.0.0.100",
                               shell=True)
-        for task in self.take, self.deliver:
-            threading.Thread(target=task, daemon=True).start()
+        threading.Thread(target=self.carry, daemon=True).start()
 
-    def take(self):
+    def carry(self):
+        """In one thread, and ahead of the servers. Otherwise busy cores make the round trips several times as long."""
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), -15)
+        flying = collections.deque()
         while True:
-            packet = bytearray(os.read(self.tun, 65536))
-            if packet[0] >> 4 == 4 and not self.is_lost(packet[15], packet[19]):
-                packet[13], packet[17] = 1, 0  # The checksums stay right.
-                self.flying.put((time.monotonic() + self.round_trip_ms / 2000, packet))
-
-    def deliver(self):
-        while True:
-            due, packet = self.flying.get()
-            time.sleep(max(0, due - time.monotonic()))
-            os.write(self.tun, packet)
+            pause = max(0, flying[0][0] - time.monotonic()) if flying else None
+            if select.select([self.tun], [], [], pause)[0]:
+                packet = bytearray(os.read(self.tun, 65536))
+                if packet[0] >> 4 == 4 and not self.is_lost(packet[15], packet[19]):
+                    packet[13], packet[17] = 1, 0  # The checksums stay right.
+                    flying.append((time.monotonic() + self.round_trip_ms / 2000, packet))
+            while flying and flying[0][0] <= time.monotonic():
+                os.write(self.tun, flying.popleft()[1])
 
 
 class NameServer:
