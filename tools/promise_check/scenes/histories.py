@@ -44,7 +44,7 @@ class Trade:
         self.c, self.draw, self.invoices = c, c.random, []
         self.firms = c.enrol(*(f"F{letter}" for letter in "ABCDEFGHIJ"[:count]))
         self.watchers, self.booked, self.told, self.due = self.firms[::2], Counter(), Counter(), Counter()
-        self.remainders = {}
+        self.remainders, self.exported = {}, {firm.id: set() for firm in self.firms}
 
     def day(self):
         """Amounts are round, so that payments often equal setoffs."""
@@ -64,6 +64,7 @@ class Trade:
         debts = [(it.debtor, it.creditor, it.number, cents) for it in self.invoices if (cents := it.open_for(firm.id, booked))]
         if not debts:
             return None
+        self.exported[firm.id].update(debts)
         if firm in self.watchers:
             answer = self.look(firm, firm.export(debts))
         else:
@@ -88,14 +89,14 @@ class Trade:
             self.due[firm.id] += statement["payables"]["setoff_cents"]
             if saved:
                 self.c.expect("P22", saved["saved"]["run"] == run, f"a book from before the close of {run} is for another run")
-                held_back = {int(it["invoice"]["number"]) for it in saved["held_back"]}
+                held_back = {int(it["invoice"]["number"]): it for it in saved["held_back"]}
                 for invoice in (it for it in self.invoices if it.number not in held_back):
                     true, shown = invoice.open_for(firm.id, run), lines.get(invoice.number, {}).get("open_cents", 0)
                     what = f"run {run} has {shown} cents open for {firm.id}, and {true} are: {invoice}"
                     is_own = firm.id in (invoice.debtor, invoice.creditor)
                     self.c.expect("P45" if shown else "P2 P22" if is_own else "P10", true == shown, what)
-                for number in held_back:
-                    self.check_held_back(firm, self.invoices[number - 1], lines)
+                for number, hold in held_back.items():
+                    self.check_held_back(firm, self.invoices[number - 1], hold, lines)
             elif firm.id in self.remainders:
                 left, shown = self.remainders[firm.id], amounts(lines, "open_cents")
                 self.c.expect("P2 P23 P43", left == shown, f"the standing book of {firm.id} had {left} left, and run {run} has {shown}")
@@ -104,10 +105,13 @@ class Trade:
         for number, cents in setoffs.items():
             self.invoices[number - 1].setoffs[run] = cents
 
-    def check_held_back(self, firm, invoice, lines):
-        """The guide has no ground to doubt an invoice of an account in which nothing was ever set off."""
+    def check_held_back(self, firm, invoice, hold, lines):
+        """In an account in which nothing was ever set off, the guide's only ground is the amount of an earlier invoice."""
         account = [it for it in self.invoices if (it.debtor, it.creditor) == (invoice.debtor, invoice.creditor)]
-        self.c.expect("P46", any(it.setoffs for it in account), f"{firm.id} held back {invoice} without a ground")
+        earlier = {cents for *parties, number, cents in self.exported[firm.id]
+                   if parties == [invoice.debtor, invoice.creditor] and number < invoice.number}
+        may_be_billed_anew = hold["code"] == "billed_anew" and hold["invoice"]["amount_cents"] in earlier
+        self.c.expect("P46", may_be_billed_anew or any(it.setoffs for it in account), f"{firm.id} held back {invoice} without a ground")
         self.c.expect("P45 P46", not lines.get(invoice.number, {}).get("setoff_cents"), f"{invoice} was held back, and set off")
 
     def check_the_total(self, shown_to, total):
