@@ -6,7 +6,11 @@ import os
 import re
 from collections import Counter, defaultdict
 
+from . import judge_payments
+
 GUIDE = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../docs/firm-commands.md")
+# The most cents that one account sets off in a night.
+CAP = 2**40 - 1
 
 
 class Ended(Exception):
@@ -39,6 +43,11 @@ def findings(events):
             yield "P32", first["date"] == statement["date"], f"{title(statement)} was shown with two dates"
     yield from check_runs(statements)
     yield from check_debts(events, statements)
+    once = {(run, debt): cents for (_, run), statement in statements.items() for debt, cents in setoffs(statement).items()}
+    yield from judge_payments.findings(events, sum((Counter({debt: cents}) for (_, debt), cents in once.items()), Counter()))
+    if not any(event["kind"] == "put_back" for event in events):
+        warned = [event["arguments"] for event in commands if "servers_restored" in str(event["got"])]
+        yield "P154", not warned, f"{warned[:3]} warned of old copies, and there were none"
 
 
 def title(statement):
@@ -94,7 +103,8 @@ def check_runs(statements):
             else:
                 yield "P3", not line["setoff_cents"], f"run {run} set off {debt}, which its firms did not list alike"
         for other, sides in left.items():
-            yield "P36", len(sides) < 2, f"run {run} left {firm} and {other} owing each other"
+            is_capped = sum(it["setoff_cents"] for it in statement["invoices"] if it["counterparty"] == other) == 2 * CAP
+            yield "P36", len(sides) < 2 or is_capped, f"run {run} left {firm} and {other} owing each other"
 
 
 def check_debts(events, statements):
