@@ -13,6 +13,7 @@ mod bills;
 mod booking;
 #[cfg(target_family = "wasm")]
 mod browser;
+mod cash;
 #[cfg(not(target_family = "wasm"))]
 mod commands;
 mod cooperative_status;

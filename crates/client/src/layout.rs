@@ -8,7 +8,7 @@ use gridlock_protocol::Limits;
 
 use crate::Error;
 use crate::backup::{self, Contents, Remark, Total};
-use crate::rules::{Facts, Key, Offer, Offered, Peak, Row, Sheet, parse_day};
+use crate::rules::{Cash, Facts, Key, Offer, Offered, Peak, Row, Sheet, parse_day};
 
 /// A book in the clear.
 pub struct Layout {
@@ -65,7 +65,9 @@ fn slots(sheet: &Sheet, chosen: Padding, offer: &Offer, usual_slots: u32) -> Res
             options(row.invoice.as_ref()?, offered, sheet.choices.tells_partners),
         ))
     };
-    let (entries, options): (Vec<Entry>, Vec<Options>) = sheet.rows.iter().filter_map(slot).unzip();
+    let of_cash = sheet.cash.iter().flat_map(Cash::entries).map(|entry| (entry, Options::default()));
+    let (entries, options): (Vec<Entry>, Vec<Options>) =
+        sheet.rows.iter().filter_map(slot).chain(of_cash).unzip();
     let room = sheet.peaks.iter().copied().fold(Peak::default(), Peak::max);
     let min_slots_a_side = room.slots.into_iter().fold(chosen.min_slots_a_side, u32::max);
     let usual = Padding { min_slots_a_side, hide_partners: false }.or_usual(&entries, usual_slots);

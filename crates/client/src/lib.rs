@@ -71,7 +71,7 @@ pub use self::{
     error::{Error, Restore, Trouble, Troubles},
     firm::{
         Basis, BillToPay, Fetched, Firm, HeldBack, LeftToPay, Line, Listed, Members, News, PayProgress,
-        PaymentAdvice, Pending, Preview, Refund, Sent, Statement, UnbookedSetoff, Verified, View,
+        PaymentAdvice, Pending, Posting, Preview, Refund, Sent, Statement, UnbookedSetoff, Verified, View,
         closed_runs,
     },
     sealed::{Draft, Owner, SealedBook},

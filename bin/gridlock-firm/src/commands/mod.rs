@@ -1,9 +1,11 @@
 //! The command line.
 
+mod cash;
 mod choices;
 mod clients;
 mod confirm;
 mod edits;
+mod fund;
 mod invite;
 mod notices;
 mod notifier;
@@ -62,6 +64,10 @@ enum Command {
     Choose(choices::Choose),
     /// Take bills out for good, and say what is left to pay of each, or write a payment run for the bank.
     Pay(pay::Args),
+    /// Let a deposit with a fund pay your bills in the runs, or show it.
+    Cash(cash::Args),
+    /// For a bank or fund: list your users' deposits, and write what the runs have moved.
+    Fund(fund::Args),
     /// Say when invoices will be paid, so that they drop out before, and send the book again.
     PayDay(edits::PayDay),
     /// Keep invoices out of the book until you undo that, and send it again.
@@ -151,6 +157,8 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
         Command::Check(args) => sending::check(session, args, out).await,
         Command::Choose(args) => choices::choose(session, args, out).await,
         Command::Pay(args) => pay::run(session, args, out).await,
+        Command::Cash(args) => cash::run(session, args, out).await,
+        Command::Fund(args) => fund::run(session, args, out).await,
         Command::PayDay(args) => edits::pay_day(session, args, out).await,
         Command::Notice(args) => notices::write(session, args, out).await,
         Command::Send(args) => sending::send(session, args, out).await,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source};
-use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
+use gridlock_client::rules::{Change, Export, Extent, Files, Sender, Sheet};
 use gridlock_client::{Error, Firm, Sent};
 use gridlock_protocol::{Account, Digest, RunId, SERVERS};
 use serde_json::{Value, json};
@@ -221,12 +221,13 @@ impl Round<'_> {
         queued
     }
 
-    /// Only a new book lets those in. One is sent for every run, or servers would see when bills are due.
+    /// Only a new book lets those in, or renews a deposit. One is sent for every run, or servers would see when bills are due.
     fn bills_may_have_come_due(&self, account: Option<&Account>) -> Result<bool> {
         let firm = &self.session.firm;
         let saved_for = firm.first_and_last_receipts()?.map(|[_, last]| last.admission.run);
         let is_for_an_earlier_run = saved_for.zip(account).is_some_and(|(run, it)| run < it.open_run);
-        Ok(is_for_an_earlier_run && firm.sheet()?.due_within_days.is_some())
+        let has_a_need = |sheet: Sheet| sheet.due_within_days.is_some() || sheet.cash.is_some();
+        Ok(is_for_an_earlier_run && has_a_need(firm.sheet()?))
     }
 
     /// Each try would use up one of the run's books, so rejected files wait until the rules would take them.

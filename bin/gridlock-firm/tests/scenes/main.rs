@@ -8,6 +8,7 @@
 mod additions;
 mod banks;
 mod booked;
+mod cash;
 mod clients;
 mod clocks;
 mod comebacks;

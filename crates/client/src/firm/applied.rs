@@ -85,6 +85,9 @@ impl Firm {
                 Change::Pay(paying) => {
                     needs_runs_after = needs_runs_after.min(paying.booked.unwrap_or_default())
                 }
+                Change::Cash(change) => {
+                    needs_runs_after = change.needs_runs_after().unwrap_or(published).min(needs_runs_after)
+                }
                 Change::Migrate(old) => {
                     needs_runs_after =
                         needs_runs_after.min(old.needs_runs_after(self.before_recent_runs(published)));
@@ -105,6 +108,8 @@ impl Firm {
             let last_day = if facts.published > published { Default::default() } else { last_day };
             facts.published = published;
             facts.at_stake = self.at_stake(account, &facts, last_day)?;
+            let mut closed = (published.next().0..account.open_run.0).map(RunId);
+            facts.cash.is_quiet = closed.all(|run| account.abandoned.contains(&run));
             facts.skipped_runs = self.skipped_runs(published);
             facts.has_lapsed = has_lapsed(account) && !self.is_to_be_sent_again(Some(account))?;
         }

@@ -168,9 +168,9 @@ impl Firm {
         for book in books.iter().filter(|book| book.run < Some(account.open_run)) {
             let Some(id) = book.id.filter(|&id| self.directory.has_book(id)) else { return Ok(None) };
             let book = self.open_book(id)?;
-            for (entry, _) in
-                book.slots.iter().filter(|(it, last_day)| it.amount_cents > 0 && *last_day >= not_before)
-            {
+            for (entry, _) in book.slots.iter().filter(|(it, last_day)| {
+                it.amount_cents > 0 && *last_day >= not_before && !Key::from(it).is_cash()
+            }) {
                 // Servers take off what was published after the book was made.
                 let set_off =
                     facts.cents_after(book.header.accounts_for.unwrap_or_default(), &Key::from(entry));

@@ -2,6 +2,7 @@
 
 mod applied;
 mod books;
+mod cash;
 mod charter;
 mod clock;
 mod fetch;
@@ -35,6 +36,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::books::Admitted;
 pub use self::{
+    cash::Posting,
     fetch::Fetched,
     held_back::HeldBack,
     members::Members,

@@ -6,7 +6,10 @@ use gridlock_book::normalise_firm_id;
 use gridlock_protocol::{Attested, Dateline, FirmId, Notice, Refusal, RunId};
 
 use super::Firm;
-use crate::{Error, rules::Key};
+use crate::{
+    Error,
+    rules::{Key, is_a_cash_line},
+};
 
 impl Firm {
     /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch, since
@@ -82,10 +85,9 @@ impl Firm {
     pub fn notice(&self, run: RunId, counterparty: &str) -> Result<Notice, Error> {
         let to = FirmId::new(normalise_firm_id(counterparty))?;
         let statement = self.statement(run)?;
-        let wanted = statement
-            .lines
-            .iter()
-            .filter(|(it, line)| it.entry().counterparty == to.tag() && line.setoff_cents > 0);
+        let wanted = statement.lines.iter().filter(|(it, line)| {
+            it.entry().counterparty == to.tag() && line.setoff_cents > 0 && !is_a_cash_line(it)
+        });
         let wanted: HashSet<_> = wanted.map(|(invoice, _)| Key::of(invoice)).collect();
         if wanted.is_empty() {
             return Err(Error::NoSetoff { counterparty: to.to_string(), run });

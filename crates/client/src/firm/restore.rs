@@ -95,6 +95,11 @@ impl Firm {
         Ok(self.directory.sequences_with_receipts()?.is_empty().then_some(record.noticed))
     }
 
+    /// When the last restore was found, or 0.
+    pub(super) fn put_back_ms(&self) -> Result<u64, Error> {
+        Ok(self.last_restore()?.map_or(0, |record| record.noticed.ms))
+    }
+
     pub(super) fn check_not_restored(&self) -> Result<(), Error> {
         self.restored()?.map_or(Ok(()), |restore| Err(Error::Restored(restore)))
     }

@@ -14,7 +14,7 @@ use super::Firm;
 use crate::Error;
 use crate::backup::{OpenBook, Total};
 use crate::directory::SETOFFS;
-use crate::rules::{Facts, Key, Missing, Setoff, parse_day};
+use crate::rules::{Facts, Key, Missing, Setoff, cash_line, net_lines, parse_day};
 
 const SUM: &str = "sum";
 
@@ -41,6 +41,23 @@ impl RunSetoffs {
     fn add(&mut self, key: Key, invoice: &Invoice, run: RunId, cents: u64, left_cents: u64) {
         self.lines.push((key, Setoff { run, cents, left_cents, issued: parse_day(&invoice.issued) }));
         self.partners.entry(key.partner).or_insert_with(|| invoice.counterparty.clone());
+    }
+
+    /// With one net line for a deposit and its room. The files have both, as the servers count them.
+    fn netted(mut self, run: RunId) -> Self {
+        if let Some((_, invoices)) = &mut self.sum {
+            let mut lines = self.lines.iter();
+            invoices.retain(|_| lines.next().is_none_or(|(key, _)| !key.is_cash()));
+        }
+        let cash = self.lines.extract_if(.., |(key, _)| key.is_cash()).map(|(key, it)| (key, it.cents));
+        for (key, cents) in Vec::from_iter(net_lines(cash)) {
+            self.lines.push((key, Setoff { run, cents, left_cents: 0, issued: None }));
+            if let Some((_, invoices)) = &mut self.sum {
+                let id = self.partners.get(&key.partner).cloned().unwrap_or_default();
+                invoices.push(cash_line(key.side, id, cents).0);
+            }
+        }
+        self
     }
 }
 
@@ -213,7 +230,7 @@ impl Firm {
     /// The sum that ends with this run, if there is one.
     pub(super) fn sum(&self, run: RunId) -> Result<Option<RunSetoffs>, Error> {
         let is_a_sum = self.all_setoff_files()?.get(&run).is_some_and(|extension| extension == SUM);
-        is_a_sum.then(|| self.read_setoffs(run, SUM)).transpose()
+        is_a_sum.then(|| Ok(self.read_setoffs(run, SUM)?.netted(run))).transpose()
     }
 
     /// Oldest first.
@@ -221,7 +238,7 @@ impl Firm {
         let files = self.all_setoff_files()?;
         files
             .range(run.next()..)
-            .map(|(&run, extension)| Ok((run, self.read_setoffs(run, extension)?)))
+            .map(|(&run, extension)| Ok((run, self.read_setoffs(run, extension)?.netted(run))))
             .collect()
     }
 
@@ -262,11 +279,17 @@ impl Firm {
         };
         let mut last_day = Day(0);
         let mut partners = BTreeMap::new();
-        for (_, setoffs) in self.setoffs_after(after)? {
-            setoffs
-                .lines
-                .into_iter()
-                .for_each(|(key, setoff)| facts.setoffs.entry(key).or_default().push(setoff));
+        facts.cash = self.cash_facts(facts.missing)?;
+        for (run, setoffs) in self.setoffs_after(after)? {
+            if setoffs.sum.is_some() {
+                facts.cash.known_after = facts.cash.known_after.max(run);
+            }
+            for (key, setoff) in setoffs.lines {
+                match key.is_cash() {
+                    true => facts.cash.setoffs.push((run, key, setoff.cents)),
+                    false => facts.setoffs.entry(key).or_default().push(setoff),
+                }
+            }
             last_day = setoffs.day;
             partners.extend(setoffs.partners);
         }

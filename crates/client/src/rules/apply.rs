@@ -23,6 +23,7 @@ pub(super) fn apply_each(
     sheet.note_peak(facts.now.day);
     sheet.end_what_has_no_true_date(facts);
     einvoices::count_setoffs(&mut sheet, facts);
+    sheet.cash.iter_mut().for_each(|cash| cash.catch_up(facts.runs()));
     let take = |queued: Queued| match queued.change {
         Change::Files(_) => sheet.outdating_figures(facts, |sheet| change(sheet, queued)),
         _ => change(&mut sheet, queued),
@@ -30,6 +31,7 @@ pub(super) fn apply_each(
     let outcomes = queue.into_iter().map(take).collect();
     booked::pass_runs_without_setoffs(&mut sheet, facts);
     einvoices::count_setoffs(&mut sheet, facts);
+    sheet.cash.iter_mut().for_each(|cash| cash.release(facts.runs()));
     sheet.note_peak(facts.now.day);
     (sheet, outcomes)
 }
@@ -87,6 +89,11 @@ impl Sheet {
                     return Err(Rejection::Overtaken);
                 }
                 self.due_within_days = days;
+                Ok(0)
+            }
+            Change::Cash(change) => {
+                self.cash =
+                    change.apply(self.cash.as_ref(), is_late || is_overtaken, facts.runs(), facts.now.ms)?;
                 Ok(0)
             }
             Change::Pad(padding) => {

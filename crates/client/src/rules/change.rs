@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Moment, Paying, Scope, Sheet};
+use super::{CashChange, CashRejection, Key, Moment, Paying, Scope, Sheet};
 use crate::Choices;
 
 /// One command's wish.
@@ -37,6 +37,8 @@ pub enum Change {
     CancelPaymentRun(u32),
     /// See [`Sheet::due_within_days`].
     DueWithin(Option<u16>),
+    /// See [`Cash`](super::Cash).
+    Cash(CashChange),
 }
 
 /// A person's word on what they were shown.
@@ -449,6 +451,9 @@ pub enum Rejection {
         "your padding was over your quota, so it now just fills that. Choose it again if the operators raise it"
     )]
     PaddingLowered,
+    /// See [`CashRejection`].
+    #[error(transparent)]
+    Cash(#[from] CashRejection),
 }
 
 impl Rejection {
@@ -467,6 +472,7 @@ impl Rejection {
             Self::SayWhatIsOpen => "say_what_is_open",
             Self::MoreThanStated => "more_than_stated",
             Self::Overtaken => "overtaken",
+            Self::Cash(why) => why.code(),
             Self::NoRoom { code, .. } => code,
             Self::Shed | Self::PaddingLowered => "over_quota",
         }

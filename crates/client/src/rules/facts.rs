@@ -7,7 +7,7 @@ use gridlock_protocol::{RunId, day_of};
 use jiff::{Timestamp, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
-use super::{Key, REMAINDER_RUNS};
+use super::{CashFacts, Key, REMAINDER_RUNS, Runs};
 
 /// A point in time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub struct Facts {
     pub at_stake: Option<HashMap<Key, u64>>,
     /// The newest book has expired or was ended, so the firm may have paid its invoices without a word.
     pub has_lapsed: bool,
+    /// The setoffs on deposits and rooms, which are in nothing above.
+    pub cash: CashFacts,
 }
 
 /// One line of a statement.
@@ -77,7 +79,12 @@ impl Facts {
             missing: None,
             at_stake: Some(HashMap::new()),
             has_lapsed: false,
+            cash: CashFacts::default(),
         }
+    }
+
+    pub(crate) fn runs(&self) -> Runs<'_> {
+        Runs { published: self.published, facts: &self.cash }
     }
 
     pub(crate) fn setoffs_after(&self, run: RunId, key: &Key) -> &[Setoff] {

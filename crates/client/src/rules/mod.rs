@@ -21,6 +21,7 @@
 //! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. No amount is in two payment runs. | `paying`, `outdating`, `payment_runs`, `taken_credits`, `other_transfers` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
+//! | 11 | A cent of a deposit with a fund is spent once. | `cash` |
 //!
 //! The firm's whole state, its [`Sheet`], is in its newest book. The other modules keep that within the book's room, and
 //! through a new key. `journal/offers/a-guess-may-only-stop-an-offer.md` and `journal/offers/a-book-without-a-list.md` have the reasons.
@@ -29,6 +30,7 @@ mod afresh;
 mod apply;
 mod barred;
 mod booked;
+mod cash;
 mod change;
 mod copies;
 mod crowding;
@@ -59,6 +61,9 @@ pub use self::{
     afresh::start_afresh,
     apply::apply,
     barred::{Barred, Settled, Trace},
+    cash::{
+        CASH_NUMBER, Cash, CashAccount, CashChange, CashFacts, CashRejection, Runs, Totals, is_a_cash_line,
+    },
     change::{
         Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued,
         Rejection, Sender, Sighting, Which,
@@ -75,7 +80,11 @@ pub use self::{
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
     taken_credits::{NetTransfer, TakenCredit},
 };
-pub(crate) use self::{room::Room, sheet::parse_day};
+pub(crate) use self::{
+    cash::{cash_line, movement, net_lines},
+    room::Room,
+    sheet::parse_day,
+};
 
 /// For so many days from its date a word counts.
 pub const OFFER_DAYS: u16 = 30;

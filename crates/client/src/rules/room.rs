@@ -25,7 +25,8 @@ impl Room<'_> {
                 Change::Files(files) if !self.holds(&next, facts) => {
                     self.take_what_keeps_out(sheet, files, facts)
                 }
-                Change::Pad(_) if !self.holds(&next, facts) && self.holds(sheet, facts) => {}
+                Change::Pad(_) | Change::Cash(_) if !self.holds(&next, facts) && self.holds(sheet, facts) => {
+                }
                 _ => {
                     *sheet = next;
                     return outcome;

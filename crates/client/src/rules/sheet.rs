@@ -10,7 +10,7 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted, Seen, Settled,
+    Barred, Cash, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted, Seen, Settled,
     Stop, TakenCredit, Trace,
 };
 use crate::Choices;
@@ -176,6 +176,10 @@ pub struct Sheet {
     pub listed_sides: [bool; 2],
     /// Of the amounts that are known to recur in an account, oldest first.
     pub recurring: Vec<Trace>,
+    // Off by default, since a claim on a customer becomes one on a fund. In a model, cash of 1% raised an ordinary night
+    // from 1.3% of all debt to 6.2%. Turn it on with an account at a fund. See `journal/offers/cash.md`.
+    /// Its deposit with a fund, or a fund's accounts.
+    pub cash: Option<Cash>,
 }
 
 /// What is known of one number. Without its invoice it is a *mark*, which has no slot.
@@ -427,7 +431,8 @@ impl Sheet {
             [row.exported.map(|it| it.basis.min(row.agreed_through)), row.einvoice.map(|it| it.basis)]
         });
         let of_exports = self.exports.iter().map(|file| file.basis);
-        of_rows.flatten().chain(of_exports).fold(before_recent_runs, RunId::min)
+        let of_cash = self.cash.as_ref().and_then(|cash| cash.basis);
+        of_rows.flatten().chain(of_exports).chain(of_cash).fold(before_recent_runs, RunId::min)
     }
 
     /// The last run that the firm or its ledger has said to be booked.
@@ -471,6 +476,7 @@ impl Sheet {
     /// setoffs, marks or evidence.
     pub(crate) fn need(&self, day: Day) -> Peak {
         let mut need = Peak { day, ..Peak::default() };
+        let of_cash = self.cash.as_ref().map_or(0, |cash| cash.accounts.len());
         for side in Side::BOTH {
             let rows = || self.rows.iter().filter(move |(key, _)| key.side == side);
             let mut partners =
@@ -478,9 +484,10 @@ impl Sheet {
             let credits = self.credits.keys().filter(|own| own.side == side);
             let without_slots =
                 rows().filter(|(_, row)| row.waits_for_a_slot()).count() + ROWS_A_CREDIT * credits.count();
-            need.slots[side as usize] = (partners.len() + without_slots.div_ceil(ROWS_A_SLOT)) as u32;
+            need.slots[side as usize] =
+                (partners.len() + without_slots.div_ceil(ROWS_A_SLOT) + of_cash) as u32;
             partners.dedup();
-            need.accounts[side as usize] = partners.len() as u32;
+            need.accounts[side as usize] = (partners.len() + of_cash) as u32;
         }
         need
     }

@@ -1,0 +1,270 @@
+//! Deposits with a fund. In the first scenes A is the fund and B its user, and in the last A is a user of B's.
+
+use std::collections::HashMap;
+
+use gridlock_book::{FirmTag, Side};
+use gridlock_in_process::Slot;
+use gridlock_protocol::Limits;
+use serde_json::{Value, json};
+
+use crate::desk::{Desk, Fate, short_memory};
+
+fn is_cash(slot: &Slot) -> bool {
+    let key = gridlock_client::rules::Key {
+        side: slot.key.side,
+        partner: slot.key.counterparty,
+        number: slot.key.reference.0,
+    };
+    key.is_cash()
+}
+
+impl Desk {
+    /// The euros of A's payable and its receivable row of cash with B.
+    fn cash_rows(&self) -> [u64; 2] {
+        let slots = self.cooperative.offer("A");
+        let with_b = || slots.iter().filter(|it| is_cash(it) && it.key.counterparty == FirmTag::of("B"));
+        Side::BOTH.map(|side| with_b().find(|it| it.key.side == side).map_or(0, |it| it.open_cents / 100))
+    }
+
+    /// Publishes a run that sets off so many euros of those two rows. A's other slots make up the difference.
+    fn publish_cash(&self, euros: [u64; 2]) {
+        self.cooperative.publish_with(|slots| {
+            let mut lacking = [euros[1].saturating_sub(euros[0]), euros[0].saturating_sub(euros[1])];
+            let mut setoffs = HashMap::new();
+            for slot in slots {
+                let side = slot.key.side as usize;
+                let is_with_b = is_cash(slot) && slot.key.counterparty == FirmTag::of("B");
+                setoffs.insert(
+                    slot.key,
+                    100 * if is_with_b { euros[side] } else { std::mem::take(&mut lacking[side]) },
+                );
+            }
+            assert_eq!(lacking, [0; 2]);
+            setoffs
+        });
+    }
+
+    fn night_of_cash(&self, euros: [u64; 2]) {
+        self.close();
+        self.publish_cash(euros);
+    }
+
+    /// The command for a file in which B has paid in, asked for and had posted so many euros. C has had the opposite posted.
+    fn fund_line(&self, [paid_in, asked, posted]: [i64; 3], flags: &str) -> String {
+        let rows = format!("B,{paid_in},{asked},{posted},1000\nC,0,0,{},5000\n", -posted);
+        self.write(
+            "accounts.csv",
+            &format!("user,total_paid_in,total_asked_for,total_posted,accept_up_to\n{rows}"),
+        );
+        format!("fund accounts.csv --postings postings.csv --balances balances.csv --posted-through {flags}")
+    }
+
+    #[track_caller]
+    fn fund(&self, totals: [i64; 3], flags: &str) -> Value {
+        self.run(&self.fund_line(totals, flags))
+    }
+
+    #[track_caller]
+    fn refusal(&self, totals: [i64; 3], flags: &str) -> String {
+        self.error_of(&self.fund_line(totals, flags))
+    }
+
+    /// B's balance, its deposit and all that is released to it.
+    fn figures(&self) -> String {
+        self.read("balances.csv").lines().find_map(|line| line.strip_prefix("\"B\",")).unwrap().into()
+    }
+}
+
+fn fund_with(limits: Limits) -> Desk {
+    let fund = Desk::with(limits);
+    assert_eq!(fund.refusal([600, 0, 0], "0"), "not_stated");
+    fund.fund([600, 0, 0], "0 --restate");
+    assert_eq!(fund.cash_rows(), [600, 400]);
+    fund
+}
+
+fn fund() -> Desk {
+    fund_with(Limits::default())
+}
+
+#[test]
+fn a_deposit_is_spent_once_however_late_the_fund_renews_or_posts() {
+    let fund = fund();
+    fund.night_of_cash([500, 100]);
+    assert_eq!(fund.cash_rows(), [100, 300]);
+    fund.night_of_cash([100, 100]);
+    assert_eq!(fund.cash_rows(), [0, 200]);
+
+    for _ in 0..2 {
+        assert_eq!(fund.fund([600, 0, 0], "0")["posted_through"], 2);
+        assert_eq!(fund.cash_rows(), [200, 800]);
+        let day = fund.date(-2);
+        let postings = fund.read("postings.csv");
+        assert!(
+            postings.contains(&format!("\"1\",\"{day}\",\"B\",-400.00\n")) && postings.lines().count() == 3,
+            "{postings}"
+        );
+    }
+    // A run that was posted and not said to be, or said to be and not posted.
+    assert_eq!(fund.refusal([600, 0, -400], "0"), "postings_disagree");
+    assert_eq!(fund.refusal([600, 0, 0], "2"), "postings_disagree");
+    assert_eq!(fund.refusal([600, 0, -400], "3"), "not_published");
+    assert_eq!(fund.fund([600, 0, -400], "2")["postings"], 0);
+    assert_eq!((fund.cash_rows(), &*fund.figures()), ([200, 800], "200.00,200.00,0.00"));
+}
+
+#[test]
+fn a_pay_out_waits_for_a_paused_run_and_gets_what_that_has_left() {
+    let fund = fund();
+    fund.close();
+    assert_eq!(fund.fund([600, 600, 0], "0")["waiting_pay_outs"], 1);
+    assert_eq!((fund.cash_rows()[0], &*fund.figures()), (0, "600.00,0.00,0.00"));
+    fund.publish_cash([450, 0]);
+    fund.fund([600, 600, 0], "0");
+    assert_eq!((fund.cash_rows()[0], &*fund.figures()), (0, "0.00,0.00,150.00"));
+}
+
+#[test]
+fn a_pay_out_whose_book_misses_the_cutoff_is_not_released() {
+    let fund = fund();
+    fund.held_up(&fund.fund_line([600, 600, 0], "0"), |_| fund.close());
+    assert_eq!(fund.figures(), "600.00,0.00,0.00");
+}
+
+#[test]
+fn no_old_file_and_no_other_computer_offers_what_was_paid_out() {
+    for fate in Fate::BOTH {
+        let fund = fund();
+        let laptop = fund.recovered("laptop");
+        laptop.killed(&laptop.fund_line([600, 0, 0], "0 --restate"), fate);
+        fund.fund([600, 500, 0], "0");
+        assert_eq!(fund.figures(), "100.00,100.00,500.00");
+        for flags in ["0", "0 --restate"] {
+            assert_eq!(laptop.refusal([600, 0, 0], flags), "old_files");
+            assert_eq!(fund.cash_rows()[0], 100);
+        }
+    }
+}
+
+#[test]
+fn an_account_that_a_file_lacks_takes_no_part_and_is_not_forgotten() {
+    let fund = fund();
+    fund.fund([600, 500, 0], "0");
+    let line = fund.fund_line([0; 3], "0");
+    fund.write("accounts.csv", "user,total_paid_in,total_asked_for,total_posted,accept_up_to\n");
+    assert_eq!(fund.error_of(&format!("{line} --restate")), "lacks_an_account");
+    fund.run(&line);
+    assert_eq!(fund.cash_rows(), [0, 0]);
+    assert_eq!(fund.refusal([600, 0, 0], "0"), "old_files");
+}
+
+#[test]
+fn after_a_restoration_nothing_is_offered_or_released_until_the_accounts_are_restated() {
+    let fund = fund();
+    let laptop = fund.recovered("laptop");
+    let backup = fund.cooperative.back_up();
+    fund.night_of_cash([600, 0]);
+    let last = fund.cooperative.restore_from(&backup).0 - 1;
+    for computer in [&fund, &laptop] {
+        assert_eq!(computer.refusal([600, 600, 0], "0"), "not_stated");
+        assert_eq!(computer.refusal([600, 600, 0], "0 --restate"), "missing_statement");
+        assert_eq!(computer.cash_rows(), [0, 0]);
+    }
+    fund.fund([700, 0, -600], &format!("{last} --restate"));
+    assert_eq!(fund.cash_rows(), [100, 900]);
+}
+
+#[test]
+fn so_too_after_the_servers_were_put_back_a_new_key_or_erased_statements() {
+    let put_back = fund();
+    let copy = put_back.cooperative.back_up();
+    put_back.night_of_cash([600, 0]);
+    put_back.run("status");
+    put_back.cooperative.restore(&copy);
+    put_back.attempt("status");
+    put_back.attempt("accept-restore");
+
+    let with_a_new_key = fund();
+    with_a_new_key.replace_key();
+
+    let away = fund_with(short_memory());
+    away.night_of_cash([100, 0]);
+    (0..3).for_each(|_| away.night_of_cash([0, 0]));
+
+    for fund in [put_back, with_a_new_key, away] {
+        assert_eq!(fund.refusal([600, 600, 0], "0"), "not_stated");
+        assert_eq!(fund.cash_rows(), [0, 0]);
+    }
+}
+
+fn user() -> Desk {
+    let a = Desk::new();
+    a.send("C/1=500 >C/2=70");
+    a.run("cash join B --accept-up-to 1000");
+    assert_eq!(a.run("cash pay-in 600")["cash"]["deposit_cents"], 60_000);
+    assert_eq!(a.cash_rows(), [400, 600]);
+    a
+}
+
+#[test]
+fn a_users_statement_has_one_net_line_and_its_watch_renews_the_rows() {
+    let a = user();
+    a.night_of_cash([150, 600]);
+    let statement = a.run("statement");
+    let lines = statement["invoices"].as_array().unwrap().iter().filter(|it| it["counterparty"] == "B");
+    let lines = Vec::from_iter(lines.map(|it| json!([it["side"], it["number"], it["setoff_cents"]])));
+    assert_eq!(lines, [json!(["receivable", "Gridlock cash", 45_000])]);
+    assert_eq!(statement["payables"]["setoff_cents"], 45_000);
+    assert_eq!(a.error_of("notice --counterparty B --out notice.txt"), "no_setoff");
+    a.run("notice --counterparty C --out notice.txt");
+
+    assert!(a.watch("open.csv").iter().all(|event| event["error"].is_null()));
+    assert_eq!((a.cash_rows(), a.offered("C/1")), ([850, 150], 50));
+    assert_eq!(a.run("status")["refunds"], json!([]));
+
+    // A deposit that only meets its own room is nothing to book.
+    a.night_of_cash([150, 150]);
+    assert_eq!(a.run("statement --run 2")["payables"]["setoff_cents"], 0);
+    let month = a.run(&format!("statement --month {}", &a.date(0)[..7]));
+    assert_eq!(month["partners"][0]["receivable_cents"], 45_000);
+    assert_eq!(a.recovered("laptop").run("cash")["cash"]["deposit_cents"], 15_000);
+    a.run("verify");
+}
+
+#[test]
+fn a_user_takes_money_out_changes_its_limit_and_leaves() {
+    let a = user();
+    assert_eq!(a.run("choose")["due_within_days"], 13);
+    assert_eq!(a.error_of("cash pay-out 600.01"), "bad_setting");
+    assert_eq!(a.run("cash pay-out 100")["ask_for_cents"], 10_000);
+    a.run("cash join B --accept-up-to 2000");
+    assert_eq!(a.cash_rows(), [1500, 500]);
+    a.run("cash join B --accept-up-to 2000 --balance 20");
+    assert_eq!(a.cash_rows(), [1980, 20]);
+    assert_eq!(a.error_of("cash join C --accept-up-to 1"), "other_role");
+    assert_eq!(a.refusal([1, 0, 0], "0 --restate"), "other_role");
+    assert_eq!(a.run("cash leave")["cash"], json!(null));
+    assert_eq!((a.cash_rows(), a.offered("C/1")), ([0, 0], 500));
+    assert_eq!(a.error_of("cash pay-in 1"), "not_joined");
+}
+
+#[test]
+fn a_pay_in_that_is_repeated_after_its_book_was_lost_counts_once() {
+    let a = user();
+    a.killed("cash pay-in 50", Fate::Lost);
+    a.run("cash pay-in 50");
+    assert_eq!(a.cash_rows(), [350, 650]);
+}
+
+#[test]
+fn a_sum_of_erased_statements_has_one_net_line_too() {
+    let a = Desk::with(short_memory());
+    a.send("C/1=500");
+    a.run("cash join B --accept-up-to 1000 --balance 600");
+    a.night_of_cash([100, 300]);
+    (0..3).for_each(|_| a.night_of_cash([0, 0]));
+    let sum = a.run("statement --run 2");
+    assert_eq!((&sum["summed_from"], &sum["receivables"]["setoff_cents"]), (&json!(1), &json!(20_000)));
+    assert_eq!(a.run("cash")["cash"]["deposit_cents"], json!(null));
+    assert_eq!(a.error_of("cash join B --accept-up-to 1000"), "not_joined");
+}

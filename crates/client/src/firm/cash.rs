@@ -1,0 +1,60 @@
+//! What a folder knows of [cash](Cash).
+
+use gridlock_book::Day;
+use gridlock_protocol::{Gap, RunId};
+
+use super::Firm;
+use crate::Error;
+use crate::rules::{Cash, CashFacts, Missing, Rejection, movement};
+
+/// What one run has moved in one account of a fund's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Posting {
+    /// With the user it names the posting.
+    pub run: RunId,
+    /// The run's date.
+    pub day: Day,
+    /// The user's id.
+    pub user: String,
+    /// By how much its balance rises.
+    pub cents: i64,
+}
+
+impl Firm {
+    /// The accounts of the newest saved book, after all statements fetched so far. It needs no network. What it shows as
+    /// released may be paid out.
+    pub fn cash(&self) -> Result<Option<Cash>, Error> {
+        self.check_not_restored()?;
+        let Some(mut cash) = self.sheet_of(self.newest()?)?.cash else { return Ok(None) };
+        if let Some(basis) = cash.basis {
+            cash.catch_up(self.facts_after(basis)?.0.runs());
+        }
+        Ok(Some(cash))
+    }
+
+    /// A fund's postings after this run, oldest first, and the last run that they cover. It needs no network.
+    pub fn postings(&self, after: RunId) -> Result<(Vec<Posting>, RunId), Error> {
+        self.check_not_restored()?;
+        let (facts, ..) = self.facts_after(after)?;
+        facts.runs().check(after).map_err(Rejection::from)?;
+        let mut postings = Vec::new();
+        for (run, setoffs) in self.setoffs_after(after)?.into_iter().filter(|it| it.0 <= facts.published) {
+            postings.extend(setoffs.lines.iter().filter(|(key, _)| key.is_cash()).map(|(key, setoff)| {
+                Posting {
+                    run,
+                    day: setoffs.day,
+                    user: setoffs.partners.get(&key.partner).cloned().unwrap_or_default(),
+                    cents: movement(true, key.side, setoff.cents),
+                }
+            }));
+        }
+        Ok((postings, facts.published))
+    }
+
+    /// Without the setoffs. A restoration may have lost any run up to the end of its gap.
+    pub(super) fn cash_facts(&self, missing: Option<Missing>) -> Result<CashFacts, Error> {
+        let lost = self.charter().gaps().next_back().map(Gap::last);
+        let known_after = lost.max(missing.map(|it| it.run)).unwrap_or_default();
+        Ok(CashFacts { known_after, put_back_ms: self.put_back_ms()?, ..CashFacts::default() })
+    }
+}
