@@ -162,6 +162,7 @@ fn an_account_that_a_file_lacks_takes_no_part_and_is_not_forgotten() {
 fn after_a_restoration_nothing_is_offered_or_released_until_the_accounts_are_restated() {
     let fund = fund();
     let laptop = fund.recovered("laptop");
+    fund.night_of_cash([0, 0]);
     let backup = fund.cooperative.back_up();
     fund.night_of_cash([600, 0]);
     let last = fund.cooperative.restore_from(&backup).0 - 1;

@@ -1,0 +1,1 @@
+# Cash through a fund
