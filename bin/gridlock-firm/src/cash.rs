@@ -5,8 +5,7 @@ use gridlock_book::{Invoice, MAX_AMOUNT_CENTS, normalise_firm_id};
 use gridlock_bookkeeping::Money;
 use gridlock_client::Error;
 use gridlock_client::rules::{CashChange, CashRejection, Change, Rejection, Totals};
-use gridlock_protocol::RunId;
-use serde::Deserialize;
+use gridlock_protocol::{Account, RunId};
 use serde_json::{Value, json};
 
 use crate::failure::Failure;
@@ -17,8 +16,6 @@ use crate::session::Session;
 const DAYS_TO_TAKE_PART: u16 = 6;
 
 /// What a user asks.
-#[derive(Deserialize)]
-#[serde(tag = "wish", rename_all = "snake_case")]
 pub enum Wish {
     Join { fund: String, limit_cents: u64, balance_cents: Option<u64>, posted_through: Option<RunId> },
     PayIn { cents: u64 },
@@ -32,10 +29,9 @@ fn rejected(why: CashRejection) -> anyhow::Error {
 
 impl Session {
     /// Puts it in the queue, and says how much it asks to be paid out. Amounts go by the newest book and statements, so it
-    /// first needs five servers.
-    pub async fn wish(&self, wish: Wish) -> Result<u64> {
+    /// needs the account of a fetch that was complete.
+    pub fn wish(&self, wish: Wish, account: Option<&Account>) -> Result<u64> {
         let firm = &self.firm;
-        let account = Session { firm: firm.clone().patient() }.fetch().await?.account;
         let unsure = "nothing has changed: fewer than five servers agree, so try again later";
         let published = account.ok_or(Failure::new("servers_unreachable", unsure))?.published;
         let cash = firm.cash()?;

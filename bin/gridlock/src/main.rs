@@ -1,6 +1,7 @@
 //! The `gridlock` command. Each subcommand has a module with its `Args` and its `run`, except for
 //! `firm`, which is the library of `gridlock-firm`.
 
+mod cash;
 mod charter;
 mod demo;
 mod generate;

@@ -9,6 +9,7 @@ use gridlock_economies::{Economy, Totals};
 use gridlock_protocol::Limits;
 use serde::Serialize;
 
+use crate::cash::Cash;
 use crate::mode_flags::ModeFlags;
 use crate::words::{grouped, money};
 
@@ -31,6 +32,11 @@ pub struct Options {
     /// Run as if the charter named an auditor, who learns an upper bound on the optimum.
     #[arg(long)]
     pub audit: bool,
+    // Off by default, as for a firm. With 1% an ordinary night cleared 6.2% of all debt for 1.3%, for about a tenth more
+    // gates. Turn it on to see what a fund would gain. See `journal/offers/cash.md`.
+    /// Add a fund, with which each firm has a deposit of so many per cent of its debts.
+    #[arg(long, value_name = "PERCENT", num_args = 0..=1, default_missing_value = "1")]
+    cash: Option<u8>,
 }
 
 impl Options {
@@ -43,6 +49,11 @@ impl Options {
         Ok(())
     }
 
+    /// The economy with a fund, if one is asked for.
+    pub fn with_a_fund(&self, economy: &Economy) -> Option<Economy> {
+        self.cash.map(|percent| economy.with_a_fund(percent, gridlock_book::MAX_AMOUNT_CENTS))
+    }
+
     /// Writes the files that were asked for, and returns the report's text.
     pub fn write(
         &self,
@@ -51,7 +62,7 @@ impl Options {
         report: &impl Serialize,
     ) -> anyhow::Result<String> {
         if let Some(path) = &self.out {
-            economy.write_setoffs(path, setoffs.iter().copied().enumerate())?;
+            economy.write_setoffs(path, setoffs.iter().copied().enumerate().take(economy.rows().len()))?;
         }
         let text = serde_json::to_string_pretty(report)? + "\n";
         if let Some(path) = &self.report {
@@ -85,6 +96,8 @@ pub struct Outcome {
     layers: u64,
     /// Unknown if every member has restarted since it ended the run.
     trips: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cash: Option<Cash>,
 }
 
 /// What the circuit says of its own run.
@@ -129,7 +142,21 @@ impl Outcome {
             and_gates_per_invoice: and_gates as f64 / invoices.max(1) as f64,
             layers,
             trips,
+            cash: None,
         })
+    }
+
+    /// Leaves out the rows that a fund has added to this economy.
+    pub fn leave_out(&mut self, cash: Cash, economy: &Economy) {
+        self.firms = economy.firms().len();
+        self.invoices = economy.rows().len();
+        self.confirmed_invoices -= cash.nominal.confirmed_invoices;
+        self.confirmed_cents -= cash.nominal.confirmed_cents;
+        self.cleared_invoices -= cash.nominal.cleared_invoices;
+        self.cleared_cents -= cash.nominal.cleared_cents;
+        self.upper_bound_cents = self.upper_bound_cents.map(|bound| bound - cash.nominal.cleared_cents);
+        self.and_gates_per_invoice = self.and_gates as f64 / self.invoices.max(1) as f64;
+        self.cash = Some(cash);
     }
 
     /// The sum of the setoffs.
@@ -147,6 +174,7 @@ impl Outcome {
             grouped(self.cleared_invoices as u128),
             grouped(self.invoices as u128),
         );
+        self.cash.iter().for_each(Cash::print);
         match self.upper_bound_cents.map(|bound| bound - self.cleared_cents) {
             None => {}
             Some(0) => println!("The run proved that no larger setoff exists."),

@@ -9,6 +9,7 @@ use gridlock_economies::{Books, Economy, check};
 use gridlock_rules::state::circuit_mode;
 use serde::Serialize;
 
+use crate::cash::Cash;
 use crate::outcome::{Circuit, Options, Outcome};
 use crate::progress::Progress;
 use crate::words::grouped;
@@ -59,7 +60,9 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
     let progress = Progress::start("Rehearsing");
     progress.describe("reading the invoices");
     let economy = Economy::read(&invoices)?;
-    let books = Books::of(&economy).padded_to(usual_slots);
+    let with_fund = options.with_a_fund(&economy);
+    let whole = with_fund.as_ref().unwrap_or(&economy);
+    let books = Books::of(whole).padded_to(usual_slots);
     let mode = circuit_mode(options.mode.mode(), options.max_blocks);
     let (mut job, input) = books.job(mode, options.audit)?;
     job.coins = seed;
@@ -74,7 +77,7 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
 
     progress.describe("checking the result");
     let setoffs = books.reconcile(&books.read_statements(&job, &rehearsal.statements)?)?;
-    let totals = check(&economy, &setoffs).context("the result is wrong. Please report this bug")?;
+    let totals = check(whole, &setoffs).context("the result is wrong. Please report this bug")?;
     let cost = &rehearsal.cost;
     let per_invoice = |and_gates: u64| and_gates as f64 / economy.rows().len().max(1) as f64;
     let phase = |name: &str, tally: Tally| Phase {
@@ -95,8 +98,12 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
         layers: cost.layers(),
         trips: Some(cost.total().trips),
     };
+    let mut outcome = Outcome::new(whole, totals, circuit)?;
+    if with_fund.is_some() {
+        outcome.leave_out(Cash::of(&economy, whole, &setoffs), &economy);
+    }
     let report = Report {
-        outcome: Outcome::new(&economy, totals, circuit)?,
+        outcome,
         slots: job.slots(),
         rehearsal_seconds,
         phases: cost.phases.iter().map(|(name, tally)| phase(name, *tally)).collect(),

@@ -70,9 +70,9 @@ pub use self::{
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Restore, Trouble, Troubles},
     firm::{
-        Basis, BillToPay, Fetched, Firm, HeldBack, LeftToPay, Line, Listed, Members, News, PayProgress,
-        PaymentAdvice, Pending, Posting, Preview, Refund, Sent, Statement, UnbookedSetoff, Verified, View,
-        closed_runs,
+        Basis, BillToPay, Fetched, Firm, FundTotals, HeldBack, LeftToPay, Line, Listed, Members, News,
+        PayProgress, PaymentAdvice, Pending, Posting, Preview, Refund, Sent, Statement, UnbookedSetoff,
+        Verified, View, closed_runs,
     },
     sealed::{Draft, Owner, SealedBook},
 };

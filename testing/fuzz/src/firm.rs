@@ -6,8 +6,8 @@ use futures::FutureExt;
 use gridlock_book::{Book, Day, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
 use gridlock_client::rules::{
-    self, Bill, Change, Confirmation, Evidence, EvidenceKind, Export, Facts, Files, Hold, Key, Moment,
-    Paying, Sheet, Sighting, Which,
+    self, Bill, CashChange, Change, Confirmation, Evidence, EvidenceKind, Export, Facts, Files, Hold, Key,
+    Moment, Paying, Sheet, Sighting, Which,
 };
 use gridlock_client::{Basis, Choices, Draft, Firm, SealedBook};
 use gridlock_firm::page::{Call, Program};
@@ -202,6 +202,11 @@ fn changes() -> Vec<Change> {
         }),
         Change::CancelPaymentRun(1),
         Change::DueWithin(Some(14)),
+        Change::Cash(CashChange::Join {
+            fund: "F2".into(),
+            totals: Default::default(),
+            posted_through: RunId(0),
+        }),
         Change::Confirm(Confirmation { open_cents: vec![(key, 5)], revision: 1, ..Confirmation::default() }),
         Change::Undo(Which::All),
         Change::PayDay(Which::with("F1", Some("17"), Some(Side::Payable)), Some(Day(20_000))),

@@ -144,6 +144,20 @@ pub const PROPOSAL: Target = Target {
     memory: (4, 200),
 };
 
+/// A fund's file. No user is in it twice.
+pub const FUND: Target = Target {
+    name: "fund",
+    seeds: || {
+        vec!["user,total_paid_in,total_asked_for,total_posted,accept_up_to\nA,600.00,1,-2.5,900\nB,0,0,2.50,9\n".into()]
+    },
+    run: |input| {
+        let accounts = gridlock_bookkeeping::FundAccount::read_all(input).unwrap_or_default();
+        let users = std::collections::BTreeSet::from_iter(accounts.iter().map(|it| &it.user));
+        assert_eq!(users.len(), accounts.len());
+    },
+    memory: (4, 200),
+};
+
 /// A bank's statement beside an e-invoice. It adds no invoice, and is evidence only of itself.
 pub const BANK_STATEMENT: Target = Target {
     name: "bank-statement",

@@ -62,6 +62,7 @@ const TARGETS: &[Target] = &[
     imports::EINVOICE,
     imports::BANK_STATEMENT,
     imports::PROPOSAL,
+    imports::FUND,
     imports::WORKBOOK,
     imports::SHEET,
     imports::PDF,

@@ -67,7 +67,7 @@ def _warn(text: str) -> None:
 def _line(command, paths, options):
     given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
     flags = [f"--{name}" if value is True else f"--{name}={value}" for name, values in given.items() for value in (values if isinstance(values, list) else [values])]
-    return [_program(), "--json", command, *flags, "--", *map(str, paths)]
+    return [_program(), "--json", *command.split(), *flags, "--", *map(str, paths)]
 
 
 def _run(command, paths, options):
@@ -169,6 +169,40 @@ class Firm:
     def cancel_payment_run(self, number: int) -> dict[str, Any]:
         """Says that the bank has not carried out that payment run, and never will. The next one can take its bills."""
         return self.run("pay", cancel=number)
+
+    def cash(self) -> dict[str, Any] | None:
+        """The `fund`, `deposit_cents` and `accept_up_to_cents` of the firm's account with a fund, if it has one."""
+        account: dict[str, Any] | None = self.run("cash")["cash"]
+        return account
+
+    def join_fund(self, fund: str, accept_up_to_cents: int, balance_cents: int | None = None, posted_through: int | None = None) -> dict[str, Any]:
+        """Uses a fund, changes the limit, or takes over the balance that the fund shows. Like the next three, it moves no money."""
+        balance = None if balance_cents is None else _amount(balance_cents)
+        return self.run("cash join", fund, accept_up_to=_amount(accept_up_to_cents), balance=balance, posted_through=posted_through)
+
+    def pay_in(self, cents: int) -> dict[str, Any]:
+        """Says that this much has been transferred to the fund."""
+        return self.run("cash pay-in", _amount(cents))
+
+    def pay_out(self, cents: int | None = None) -> dict[str, Any]:
+        """Takes this much of the deposit out of the runs, or all. Then ask the fund for the result's `ask_for_cents`."""
+        return self.run("cash pay-out", *[] if cents is None else [_amount(cents)])
+
+    def leave_fund(self) -> dict[str, Any]:
+        """Stops using the fund."""
+        return self.run("cash leave")
+
+    def fund(
+        self,
+        accounts: str | os.PathLike[str],
+        posted_through: int,
+        postings: str | os.PathLike[str],
+        balances: str | os.PathLike[str] | None = None,
+        totals: str | os.PathLike[str] | None = None,
+        restate: bool = False,
+    ) -> dict[str, Any]:
+        """A fund's day: lists its users' deposits, and writes what to post and what is released. If it raises, pay nothing out."""
+        return self.run("fund", accounts, posted_through=posted_through, postings=postings, balances=balances, totals=totals, restate=restate)
 
     def confirm(
         self, counterparty: str | None = None, number: str | None = None, open_cents: int | None = None, side: str | None = None

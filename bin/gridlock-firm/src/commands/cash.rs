@@ -73,7 +73,8 @@ pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
         Command::PayOut { amount } => Wish::PayOut { cents: amount },
         Command::Leave => Wish::Leave,
     };
-    let asked_cents = session.wish(wish).await?;
+    let account = Session { firm: session.firm.clone().patient() }.fetch().await?.account;
+    let asked_cents = session.wish(wish, account.as_ref())?;
     let sent = save(session, out).await?;
     let (cash, mut text) = session.cash()?;
     let mut report = json!({"cash": cash});

@@ -30,6 +30,9 @@ pub struct Args {
     /// Where to write each user's balance, and all that has been released for paying out.
     #[arg(long, value_name = "FILE")]
     balances: Option<PathBuf>,
+    /// Where to write each run's total on deposits and rooms, for the manager's `report --fund-totals`.
+    #[arg(long, value_name = "FILE")]
+    totals: Option<PathBuf>,
     /// Take the file's word, whatever earlier ones said: for the first file, after a new key or a restore, and to correct a
     /// mistake. Never give it from a script.
     #[arg(long)]
@@ -61,6 +64,10 @@ pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
             )
         };
         write_file(path, fund_table("user,balance,deposit,total_released", accounts.iter().map(row)))?;
+    }
+
+    if let Some(path) = &args.totals {
+        write_file(path, serde_json::to_vec_pretty(&firm.fund_totals()?)?)?;
     }
 
     accounts.retain(|it| it.is_listed);

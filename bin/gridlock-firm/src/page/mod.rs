@@ -2,6 +2,7 @@
 //! crate inside the page, as WebAssembly. Either way the page is the one in `assets/`, and the answers come from here.
 
 mod book;
+mod cash;
 mod charter;
 mod draft;
 mod names;
@@ -173,6 +174,8 @@ impl App {
                 return self.make_payment_run(from_slice(name.as_bytes())?, body).await;
             }
             ("POST", "cancel-payment-run") => return self.cancel_payment_run(from_slice(&body)?).await,
+            ("GET", "cash") => return self.cash(),
+            ("POST", "cash") => return self.change_cash(from_slice(&body)?).await,
             ("DELETE", "payments") => return Ok(self.close_payments()),
             ("POST", "confirm") => return self.confirm(from_slice(&body)?).await,
             ("POST", "confirm-listed") => return self.confirm_listed(&from_slice::<String>(&body)?).await,
@@ -226,6 +229,7 @@ impl App {
             "gives_reasons": terms.gives_reasons,
             "choices": sheet.choices,
             "due_within_days": sheet.due_within_days,
+            "has_a_deposit": sheet.cash.is_some_and(|it| !it.is_fund),
             "hides_partners": sheet.padding.hide_partners,
         }))
     }

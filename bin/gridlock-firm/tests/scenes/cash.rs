@@ -109,7 +109,9 @@ fn a_deposit_is_spent_once_however_late_the_fund_renews_or_posts() {
     assert_eq!(fund.refusal([600, 0, -400], "0"), "postings_disagree");
     assert_eq!(fund.refusal([600, 0, 0], "2"), "postings_disagree");
     assert_eq!(fund.refusal([600, 0, -400], "3"), "not_published");
-    assert_eq!(fund.fund([600, 0, -400], "2")["postings"], 0);
+    assert_eq!(fund.fund([600, 0, -400], "2 --totals totals.json")["postings"], 0);
+    let totals: Value = serde_json::from_str(&fund.read("totals.json")).unwrap();
+    assert_eq!(totals, json!({"after": 0, "through": 2, "setoff_cents": {"1": 100_000, "2": 20_000}}));
     assert_eq!((fund.cash_rows(), &*fund.figures()), ([200, 800], "200.00,200.00,0.00"));
 }
 

@@ -16,6 +16,7 @@ use gridlock_economies::{Books, Economy, check, optimum};
 use gridlock_protocol::{Limits, RunId, ServerId};
 use serde::Serialize;
 
+use crate::cash::Cash;
 use crate::outcome::{Circuit, Options, Outcome};
 use crate::progress::{Progress, follow_run};
 use crate::words::grouped;
@@ -54,6 +55,8 @@ struct Report {
     outcome: Outcome,
     /// By the plaintext solver, for small economies.
     optimum_cents: Option<u128>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    optimum_without_cash_cents: Option<u128>,
     send_seconds: f64,
     run_seconds: f64,
     fetch_seconds: f64,
@@ -67,7 +70,8 @@ pub fn run(Args { invoices, mut options, dir, machines }: Args, json: bool) -> a
     options.check()?;
     options.audit |= invoices.is_none();
     let economy = invoices.as_deref().map_or_else(|| Ok(small_economy()), Economy::read)?;
-    let books = Books::of(&economy);
+    let with_fund = options.with_a_fund(&economy);
+    let books = Books::of(with_fund.as_ref().unwrap_or(&economy));
     let scratch;
     let dir = match &dir {
         Some(dir) => dir,
@@ -90,15 +94,24 @@ pub fn run(Args { invoices, mut options, dir, machines }: Args, json: bool) -> a
     fs::remove_file(dir.join(FOUNDING))?;
     let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;
     let night = Night { cluster: &cluster, dir, books: &books, options: &options, narrate: !json };
-    let (setoffs, report) = crate::runtime::until_interrupted(night.play())?;
+    let (setoffs, mut report) = crate::runtime::until_interrupted(night.play())?;
     drop(cluster);
+    if let Some(with_fund) = &with_fund {
+        let cash = Cash::of(&economy, with_fund, &setoffs);
+        report.optimum_cents = report.optimum_cents.map(|best| best - cash.nominal.cleared_cents);
+        report.optimum_without_cash_cents = report.optimum_cents.map(|_| optimum::total_cents(&economy));
+        report.outcome.leave_out(cash, &economy);
+    }
 
     let text = options.write(&economy, &setoffs, &report)?;
     if json {
         print!("{text}");
     } else {
         summary::print(&report);
-        summary::print_a_statement(&books, &setoffs);
+        match &report.outcome.cash {
+            Some(cash) => summary::print_a_statement_with(cash, &economy, &setoffs),
+            None => summary::print_a_statement(&books, &setoffs),
+        }
     }
     report.outcome.warn();
     Ok(())
@@ -190,6 +203,7 @@ impl Night<'_> {
         let report = Report {
             outcome: Outcome::new(economy, totals, circuit)?,
             optimum_cents: (economy.rows().len() <= MAX_ROWS_TO_SOLVE).then(solve),
+            optimum_without_cash_cents: None,
             send_seconds,
             run_seconds,
             fetch_seconds,

@@ -1,9 +1,10 @@
 //! What the demo says at its end.
 
 use gridlock_book::Side;
-use gridlock_economies::Books;
+use gridlock_economies::{Books, Economy};
 
 use super::Report;
+use crate::cash::Cash;
 use crate::words::{grouped, money};
 
 pub fn print(report: &Report) {
@@ -14,6 +15,9 @@ pub fn print(report: &Report) {
             0 => println!("A solver that sees every invoice clears exactly as much."),
             more => println!("A solver that sees every invoice clears {} more.", money(more)),
         }
+    }
+    if let Some(best) = report.optimum_without_cash_cents {
+        println!("Without the fund, at most {} could be cleared.", money(best));
     }
     println!(
         "The busiest server sent {} MB, and none used more than {} MB of memory.",
@@ -28,6 +32,14 @@ pub fn print(report: &Report) {
          no setoff exceeds its invoice, and none touches an invoice that only one side confirmed;\n  \
          every firm's net position is unchanged, to the cent."
     );
+}
+
+/// Likewise, with one net line for the fund.
+pub fn print_a_statement_with(cash: &Cash, economy: &Economy, setoffs: &[u64]) {
+    let netted = economy.with_fund_rows(cash.net_lines.iter().copied());
+    let own = economy.rows().len();
+    let of_cash = netted.rows()[own..].iter().map(|row| row.amount_cents);
+    print_a_statement(&Books::of(&netted), &Vec::from_iter(setoffs[..own].iter().copied().chain(of_cash)));
 }
 
 /// Shows the firm with the most setoffs among those whose statement fits on a screen. If none

@@ -2,6 +2,7 @@
 //! servers tell anybody and, if the auditor's key is given, from the audits.
 
 mod chart;
+mod fund;
 mod page;
 mod trouble;
 
@@ -28,6 +29,9 @@ pub struct Args {
     /// The auditor's key file. With it, the page shows the value cleared and its bound.
     #[arg(long, value_name = "FILE")]
     auditor_key: Option<PathBuf>,
+    /// A file that a fund has written with `--totals`. Its deposits and rooms are then left out of the values.
+    #[arg(long, value_name = "FILE", requires = "auditor_key")]
+    fund_totals: Vec<PathBuf>,
     /// Where to write the page.
     #[arg(long, value_name = "FILE", default_value = "report.html")]
     out: PathBuf,
@@ -48,12 +52,17 @@ struct Figures {
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&args.charter)?);
-    let figures = crate::runtime::until_interrupted(async {
+    let mut figures = crate::runtime::until_interrupted(async {
         crate::charter::follow_amendments(&client, &args.charter).await;
         let auditor =
             args.auditor_key.map(|path| crate::charter::auditor_key(client.charter(), &path)).transpose()?;
         gather(&client, auditor.as_ref()).await
     })?;
+    if let Some(audits) = &mut figures.audits {
+        for path in &args.fund_totals {
+            figures.trouble.extend(fund::leave_out(path, audits)?);
+        }
+    }
     let page = page::render(client.charter(), &figures, jiff::Timestamp::now());
     std::fs::write(&args.out, page).with_context(|| format!("cannot write {}", args.out.display()))?;
     // The page is written all the same, since yesterday's would show that all is well.

@@ -77,3 +77,15 @@ fn a_deposit_of_600_discharges_a_chain_and_every_ledger_agrees_with_the_postings
     assert_eq!(Vec::from_iter(balances.iter().map(|it| &it[1])), ["0.00", "200.00", "0.00"]);
     assert_eq!([deposit("A"), deposit("B"), deposit("C")], [0, 20_000, 0]);
 }
+
+#[test]
+fn a_rehearsal_with_cash_counts_only_real_debts() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("e.csv"), "invoice,debtor,creditor,amount_cents\n1,A,B,1000\n2,B,FUND,400\n")
+        .unwrap();
+    let report =
+        crate::json(&crate::gridlock(dir.path(), "rehearse --invoices e.csv --out o.csv --cash 60 --json"));
+    assert_eq!([&report["cleared_cents"], &report["confirmed_cents"], &report["invoices"]], [1000, 1400, 2]);
+    assert_eq!(report["cash"], json!({"deposits_cents": 840, "moved_cents": 600}));
+    assert_eq!(crate::read(dir.path(), "o.csv"), "invoice,setoff_cents\n1,600\n2,400\n");
+}

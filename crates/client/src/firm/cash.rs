@@ -1,9 +1,12 @@
 //! What a folder knows of [cash](Cash).
 
+use std::collections::BTreeMap;
+
 use gridlock_book::Day;
 use gridlock_protocol::{Gap, RunId};
+use serde::{Deserialize, Serialize};
 
-use super::Firm;
+use super::{Firm, setoffs::RunSetoffs};
 use crate::Error;
 use crate::rules::{Cash, CashFacts, Missing, Rejection, movement};
 
@@ -20,7 +23,31 @@ pub struct Posting {
     pub cents: i64,
 }
 
+/// All that runs have set off on a fund's deposits and rooms. An auditor's totals include that.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FundTotals {
+    /// It covers the runs after this one,
+    pub after: RunId,
+    /// and up to this one.
+    pub through: RunId,
+    /// For each that the fund was in.
+    pub setoff_cents: BTreeMap<RunId, u128>,
+}
+
 impl Firm {
+    /// Those of the runs that servers still keep. It needs no network.
+    pub fn fund_totals(&self) -> Result<FundTotals, Error> {
+        let through = self.gapless_through()?.unwrap_or_default();
+        let erased = RunId(self.charter().oldest_retained(through).0.saturating_sub(1));
+        let after = erased.max(self.incomplete_through()?.unwrap_or_default());
+        let total = |(run, setoffs): (RunId, RunSetoffs)| {
+            (run, setoffs.lines.iter().filter(|it| it.0.is_cash()).map(|it| u128::from(it.1.cents)).sum())
+        };
+        let setoff_cents =
+            self.gross_setoffs_after(after)?.map(|it| it.map(total)).collect::<Result<_, _>>()?;
+        Ok(FundTotals { after, through, setoff_cents })
+    }
+
     /// The accounts of the newest saved book, after all statements fetched so far. It needs no network. What it shows as
     /// released may be paid out.
     pub fn cash(&self) -> Result<Option<Cash>, Error> {

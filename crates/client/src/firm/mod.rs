@@ -36,7 +36,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::books::Admitted;
 pub use self::{
-    cash::Posting,
+    cash::{FundTotals, Posting},
     fetch::Fetched,
     held_back::HeldBack,
     members::Members,

@@ -235,11 +235,16 @@ impl Firm {
 
     /// Oldest first.
     pub(super) fn setoffs_after(&self, run: RunId) -> Result<Vec<(RunId, RunSetoffs)>, Error> {
-        let files = self.all_setoff_files()?;
-        files
-            .range(run.next()..)
-            .map(|(&run, extension)| Ok((run, self.read_setoffs(run, extension)?.netted(run))))
-            .collect()
+        self.gross_setoffs_after(run)?.map(|it| it.map(|(run, setoffs)| (run, setoffs.netted(run)))).collect()
+    }
+
+    /// The same, with a deposit and its room apart.
+    pub(super) fn gross_setoffs_after(
+        &self,
+        run: RunId,
+    ) -> Result<impl Iterator<Item = Result<(RunId, RunSetoffs), Error>>, Error> {
+        let files = self.all_setoff_files()?.split_off(&run.next());
+        Ok(files.into_iter().map(|(run, extension)| Ok((run, self.read_setoffs(run, &extension)?))))
     }
 
     /// The book of each statement, oldest first.

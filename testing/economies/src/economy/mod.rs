@@ -1,6 +1,7 @@
 //! All firms' invoices in one table, as no real party ever sees them.
 
 mod file;
+mod fund;
 
 use rayon::prelude::*;
 

@@ -40,13 +40,14 @@ const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
 /// Path, media type and content.
 pub type Asset = (&'static str, &'static str, &'static str);
 
-pub const ASSETS: [Asset; 18] = [
+pub const ASSETS: [Asset; 19] = [
     ("", "text/html", include_str!("../../page/assets/index.html")),
     ("page.css", "text/css", include_str!("../../page/assets/page.css")),
     ("page.js", "text/javascript", include_str!("../../page/assets/page.js")),
     ("review.js", "text/javascript", include_str!("../../page/assets/review.js")),
     ("book.js", "text/javascript", include_str!("../../page/assets/book.js")),
     ("amount.js", "text/javascript", include_str!("../../page/assets/amount.js")),
+    ("cash.js", "text/javascript", include_str!("../../page/assets/cash.js")),
     ("payment-runs.js", "text/javascript", include_str!("../../page/assets/payment-runs.js")),
     ("payments.js", "text/javascript", include_str!("../../page/assets/payments.js")),
     ("bar.js", "text/javascript", include_str!("../../page/assets/bar.js")),

@@ -2,6 +2,7 @@
 
 import { closeSuccess, hasSucceeded, showBar } from "./bar.js";
 import { bookLists, unsetPayDays } from "./book.js";
+import { deposit } from "./cash.js";
 import { $, bad, busy, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
 import { showInvitations } from "./invitations.js";
 import { paymentRuns } from "./payment-runs.js";
@@ -141,7 +142,7 @@ const showStanding = inTurn(async () => {
     fill($("enrolment"), said.map((it) => [it, " "])).hidden = said.length === 0;
   });
   await ifChanged("sheet", sheet, async () => {
-    await Promise.all([showLists(), showFirm(), showPaymentRuns()]);
+    await Promise.all([showLists(), showFirm().then(showDeposit), showPaymentRuns()]);
     reviewAgain();
   }).finally(showUnsent);
 });
@@ -257,6 +258,7 @@ async function withdrawAll(count) {
 }
 
 const showLists = bookLists({ queue, withdrawAll });
+const showDeposit = deposit(queue);
 const showPaymentRuns = paymentRuns(queue);
 
 const saveRequest = () => save(`join-${firm.id}.csv`, "text/csv", `id,key\n${firm.id},${firm.key}\n`);
