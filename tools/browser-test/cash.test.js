@@ -22,7 +22,7 @@ scene("only a firm that asks sees the deposit, and it pays in, takes out and lea
   await page.inspect("cash");
   await set(page, "#cash-amount", "700");
   await press(page, "#cash-pay-out");
-  await page.see("your deposit is only 600.00");
+  await page.see("Your deposit is only 600.00");
   await set(page, "#cash-amount", "200");
   await press(page, "#cash-pay-out");
   await page.see("Your deposit with FUND is EUR 400.00");
