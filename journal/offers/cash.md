@@ -44,7 +44,7 @@ A user may be hostile, and match whatever the fund lists. So only the fund's boo
 - **A request that an ordinary file may lower,** down to what is released. A restatement in a sheet that was lost knows of no release, so an old file could then offer paid money again. Now no total falls.
 - **A restatement that drops the accounts that it lacks.** An old file could open one anew. Now it is refused.
 
-The search missed those last two at first, since its old files were so old that each was refused. With recent files and single old rows it failed on that rule, and passes on today's.
+The search missed those last two at first, when it gave only whole files of any age. Reading found them. With recent files and single old rows it failed on that rule, and passes on today's.
 
 ## Tests
 
@@ -60,8 +60,9 @@ Rehearsals with deposits of 1% of each firm's debts, against OR-Tools. Each is o
 |---|---|---|---|---|---|
 | `nightly`, 4,000 firms | 1.33%, 6.14% | 0 cents | +8% | 42,213, 43,230 | 5,325, 5,599 |
 | `tiers`, 4,000 | 4.05%, 8.33% | 0 cents | +10% | 41,431, 44,304 | 4,969, 5,368 |
+| `nightly`, 40,000 | 1.32%, 6.14% | 0 cents | +7% | 85,512, 81,665 | 34,680, 40,268 |
 
-An auditor's totals were 8.14% and 10.33%, since they count the deposits twice.
+An auditor's totals were two points higher, since they count the deposits twice.
 
 The fund's command for 400,000 users took 25 and 30 s and 1.3 GB, with a development build that shared two cores with seven real servers and a rehearsal. Its book is 30 MB. That was before any run. Each sending reads the setoffs of the last 35 runs, and we have not measured that at this size.
 
