@@ -10,8 +10,8 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Cash, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted, Seen, Settled,
-    Stop, TakenCredit, Trace,
+    Barred, Cash, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted, Seen,
+    Settled, Stop, TakenCredit, Trace,
 };
 use crate::Choices;
 
