@@ -2,7 +2,7 @@
 
 ## The problem
 
-A setoff needs a circle, and most debts lie on chains. An ordinary night clears 1.3% of what is open, and supply chains 4%. A little cash at one end of a chain would discharge all of it.
+10 January 2027. A setoff needs a circle, and most debts lie on chains. An ordinary night clears 1.3% of what is open, and supply chains 4%. A little cash at one end of a chain would discharge all of it.
 
 ## Options
 
@@ -44,7 +44,7 @@ A user may be hostile, and match whatever the fund lists. So only the fund's boo
 - **A request that an ordinary file may lower,** down to what is released. A restatement in a sheet that was lost knows of no release, so an old file could then offer paid money again. Now no total falls.
 - **A restatement that drops the accounts that it lacks.** An old file could open one anew. Now it is refused.
 
-The search missed those last two at first, when it gave only whole files of any age. Reading found them. With recent files and single old rows it failed on that rule, and passes on today's.
+The search missed those last two at first, when it gave only whole files of any age. Reading found them. It now also gives single old rows and cells, and restates beside a closed run.
 
 ## Tests
 

@@ -152,9 +152,10 @@ impl World {
             15..18 if !self.files.is_empty() => {
                 let old = &self.files[rng.usize(self.files.len().saturating_sub(8)..self.files.len())];
                 let mut file = self.ledger.clone();
-                match rng.u8(..3) {
+                match rng.u8(..4) {
                     0 => file = old.clone(),
                     1 => file.totals = old.totals,
+                    2 => file.totals[user].asked_cents = old.totals[user].asked_cents,
                     _ => file.totals[user] = old.totals[user],
                 }
                 self.draft(Some(self.change(file, false, rng)));
@@ -180,6 +181,12 @@ impl World {
                 (self.known_after, self.stands) = (self.published, false);
                 self.newest = Book { sequence, ..restored.unwrap_or_default() };
                 self.closed.clear();
+                // Beside a closed run a restatement releases nothing, so its sheet may not know what has been paid.
+                if rng.bool() {
+                    self.closed.push_back(None);
+                    self.post(self.known_after);
+                    self.draft(Some(self.change(self.ledger.clone(), true, rng)));
+                }
             }
             _ => {}
         }
