@@ -44,11 +44,11 @@ A user may be hostile, and match whatever the fund lists. So only the fund's boo
 - **A request that an ordinary file may lower,** down to what is released. A restatement in a sheet that was lost knows of no release, so an old file could then offer paid money again. Now no total falls.
 - **A restatement that drops the accounts that it lacks.** An old file could open one anew. Now it is refused.
 
-The search missed those last two at first, when it gave only whole files of any age. Reading found them. It now also gives single old rows and cells, and restates beside a closed run.
+The search missed those last two at first, when it gave only whole files of any age. Reading found them. It now also gives single old rows and cells, restates beside a closed run, and checks what could be spent, not only what is.
 
 ## Tests
 
-- `crates/client/tests/cash.rs` plays 10,000 seeds of 300 steps against a true ledger, with the pure rule and a model of the servers. No balance is ever below zero, and at rest the book has the true ones. `tools/planted-mistakes.toml` has three mistakes that it must catch.
+- `crates/client/tests/cash.rs` plays 10,000 seeds of 300 steps against a true ledger, with the pure rule and a model of the servers. No book that can be in a run ever offers more than a true balance, and at rest the book has the true ones. `tools/planted-mistakes.toml` has three mistakes that it must catch.
 - `bin/gridlock-firm/tests/scenes/cash.rs` has the real commands and the servers' real rules.
 - `bin/gridlock/tests/cooperative/cash.rs` has two nights on seven real servers. A deposit of 600 discharges 1,000, and each statement agrees with the postings.
 

@@ -38,7 +38,7 @@ impl FundAccount {
     /// Reads a fund's file.
     pub fn read_all(file: &[u8]) -> Result<Vec<Self>, FundFileError> {
         let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
-        if !reader.headers().is_ok_and(|header| header == &HEADER[..]) {
+        if !reader.headers().is_ok_and(|header| header.iter().eq(HEADER)) {
             return Err(FundFileError {
                 line: 1,
                 problem: format!("the header must be {}", HEADER.join(",")),

@@ -107,17 +107,28 @@ impl World {
         }
     }
 
+    /// Its rows, less what servers subtract.
+    fn open_in(&self, book: &Book) -> BTreeMap<Key, u64> {
+        let open = |entry: Entry| {
+            let key = Key::from(&entry);
+            let missed = self.setoffs.iter().filter(|it| it.0 > book.accounts_for && it.1 == key);
+            (key, entry.amount_cents.saturating_sub(missed.map(|it| it.2).sum()))
+        };
+        book.cash.iter().flat_map(Cash::entries).map(open).collect()
+    }
+
+    /// No balance is below zero, or would be if any book that can still be in a run were spent in full.
+    fn is_covered(&self) -> bool {
+        let books = self.closed.iter().flatten().chain(self.stands.then_some(&self.newest));
+        let mut deposits = books.flat_map(|book| self.open_in(book)).filter(|it| it.0.side == Side::Payable);
+        self.balances.iter().all(|&it| it >= 0)
+            && deposits.all(|(key, cents)| cents as i64 <= self.balances[user_of(&key)])
+    }
+
     fn publish(&mut self, rng: &mut Rng) {
         let Some(book) = self.closed.pop_front() else { return };
         self.published = self.published.next();
-        let Some(Book { cash: Some(cash), accounts_for, .. }) = book else { return };
-        let open = |entry: Entry| {
-            let key = Key::from(&entry);
-            let missed = self.setoffs.iter().filter(|it| it.0 > accounts_for && it.1 == key);
-            (key, entry.amount_cents.saturating_sub(missed.map(|it| it.2).sum()))
-        };
-        let open = BTreeMap::from_iter(cash.entries().map(open));
-        for (key, most) in open {
+        for (key, most) in book.map(|book| self.open_in(&book)).unwrap_or_default() {
             let cents = [0, most, most, rng.u64(..=most)][rng.usize(..4)];
             self.setoffs.push((self.published, key, cents));
             self.balances[user_of(&key)] += signed(&key, cents);
@@ -220,11 +231,7 @@ fn a_cent_of_a_deposit_is_spent_once() {
         world.ledger.totals = [Totals { limit_cents: LIMIT_CENTS, ..Totals::default() }; 3];
         for step in 0..300 {
             world.step(&mut rng);
-            assert!(
-                world.balances.iter().all(|&it| it >= 0),
-                "seed {seed}, step {step}: {:?}",
-                world.balances
-            );
+            assert!(world.is_covered(), "seed {seed}, step {step}: {:?}", world.balances);
         }
         world.settle(&mut rng);
         spent += world.spent;
