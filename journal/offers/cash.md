@@ -41,14 +41,27 @@ A user may be hostile, and match whatever the fund lists. So only the fund's boo
 - **Balances in the bank's file,** as the design had them. Yesterday's file on a second computer would offer what has been paid out since, and nothing could tell. Totals since opening only grow, so an old file shows itself and a repeated one does nothing.
 - **Rows with a new number each day.** The rules for invoices could have carried them. But servers would not subtract a paused run from the next day's deposit, so the fund would have to stay out whenever a run was closed.
 - **A room of the deposit plus the limit,** as in the trials. If the deposit does not match and the room does, the balance can pass the limit. We list the limit less the deposit, which is a hard bound. The price is that a limit under twice the deposit can cost setoffs.
-- **A request that an ordinary file may lower,** down to what is released. A restatement in a sheet that was lost knows of no release, so an old file could then offer paid money again. Now no total falls.
+- **A request that an ordinary file may lower,** down to what is released. A restatement in a sheet that was lost knows of no release, so an old file could then offer paid money again. Now a total falls only by a counted correction.
 - **A restatement that drops the accounts that it lacks.** An old file could open one anew. Now it is refused.
 
 The search missed those last two at first, when it gave only whole files of any age. Reading found them. It now also gives single old rows and cells, restates beside a closed run, and checks what could be spent, not only what is.
 
+## A check
+
+Another model tried to break it, in one process. It could not spend a cent twice within those assumptions, and found these. Each is mended, and has a test.
+
+| Found | The rule now |
+|---|---|
+| After a pay-in was corrected downwards, the earlier file looked like a new pay-in. | A total falls only if the row's count of corrections rises, and that count never falls. |
+| A connector booked the net line on the fund as a partner, which then showed as a refund. | Connectors stop at such a run, and no account with a fund shows a refund. |
+| A supplier could give an invoice the net line's name and number. | The line is marked by its slot. |
+| A pay-in that had failed and was repeated could count twice. | A change whose command has failed is dropped, and one that was saved unheard is recognised. |
+| A refused joining, and leaving, kept undue bills out. | That follows from having an account, and is not stored. |
+| `watch` without files renewed nothing. | It does. |
+
 ## Tests
 
-- `crates/client/tests/cash.rs` plays 10,000 seeds of 300 steps against a true ledger, with the pure rule and a model of the servers. No book that can be in a run ever offers more than a true balance, and at rest the book has the true ones. `tools/planted-mistakes.toml` has three mistakes that it must catch.
+- `crates/client/tests/cash.rs` plays 10,000 seeds of 300 steps against a true ledger, with the pure rule and a model of the servers. No book that can be in a run ever offers more than a true balance, and at rest the book has the true ones. `tools/planted-mistakes.toml` has three mistakes that it catches, one only with its 8,186th seed.
 - `bin/gridlock-firm/tests/scenes/cash.rs` has the real commands and the servers' real rules.
 - `bin/gridlock/tests/cooperative/cash.rs` has two nights on seven real servers. A deposit of 600 discharges 1,000, and each statement agrees with the postings.
 
@@ -71,5 +84,5 @@ The fund's command for 400,000 users took 25 and 30 s and 1.3 GB, with a develop
 - `pay --through-fund`, which would write the transfer for the bills that are due. A firm pays in by hand.
 - A user's figures must equal the fund's to the cent, and nothing tells it why its deposit took no part.
 - Notices omit the fund's rows, so after a restore a fund that missed a lost run has only its users' word.
-- An account is never forgotten, and keeps its two slots.
-- The connectors for Tryton and GnuCash do not know the net line.
+- An account is never forgotten, and keeps its two slots. That holds for a mistyped id too.
+- The connectors for Tryton and GnuCash cannot book the net line.

@@ -11,10 +11,6 @@ use serde_json::{Value, json};
 use crate::failure::Failure;
 use crate::session::Session;
 
-/// Cash must not pay bills long before the firm would. So once it has joined, a bill takes part only for so many days
-/// before it drops out or is due.
-const DAYS_TO_TAKE_PART: u16 = 6;
-
 /// What a user asks.
 pub enum Wish {
     Join { fund: String, limit_cents: u64, balance_cents: Option<u64>, posted_through: Option<RunId> },
@@ -38,6 +34,23 @@ impl Session {
         ensure!(cash.as_ref().is_none_or(|cash| !cash.is_fund), rejected(CashRejection::OtherRole));
         let own = cash.as_ref().filter(|it| it.basis.is_some()).and_then(|it| it.accounts.values().next());
         let totals = || own.map(|it| it.totals).ok_or_else(|| rejected(CashRejection::NotJoined));
+        // A command that is repeated after a failure counts once, even if the first book was saved.
+        let is_saved = |&(_, to): &(Totals, Totals)| {
+            own.is_some_and(|own| own.totals == Totals { posted_cents: own.totals.posted_cents, ..to })
+        };
+        let repeats = |&(from, to): &(Totals, Totals)| match wish {
+            Wish::PayIn { cents } => {
+                from.paid_in_cents.saturating_add(cents) == to.paid_in_cents && cents > 0
+            }
+            Wish::PayOut { cents } => {
+                from.asked_cents.saturating_add(cents.unwrap_or(from.deposit_cents())) == to.asked_cents
+                    && from.asked_cents < to.asked_cents
+            }
+            Wish::Join { .. } | Wish::Leave => false,
+        };
+        if let Some((from, to)) = firm.queued_amendment()?.filter(is_saved).filter(repeats) {
+            return Ok(to.asked_cents - from.asked_cents);
+        }
         let change = match wish {
             Wish::Join { fund, limit_cents, balance_cents, posted_through } => {
                 let fund = normalise_firm_id(&fund);
@@ -47,9 +60,6 @@ impl Session {
                     bad("give the id under which the fund is enrolled")
                 );
                 check_size(limit_cents.max(balance_cents.unwrap_or(0)))?;
-                if cash.is_none() {
-                    self.keep_undue_bills_out()?;
-                }
                 match (own.filter(|it| it.id == fund), balance_cents) {
                     (Some(own), None) => {
                         CashChange::Amend { from: own.totals, to: Totals { limit_cents, ..own.totals } }
@@ -94,16 +104,6 @@ impl Session {
         };
         firm.enqueue(Change::Cash(change))?;
         Ok(asked_cents)
-    }
-
-    /// Unless the firm has made its own choice.
-    fn keep_undue_bills_out(&self) -> Result<()> {
-        let sheet = self.firm.sheet()?;
-        let days = sheet.choices.days_before_paying.unwrap_or(0).saturating_add(DAYS_TO_TAKE_PART);
-        if sheet.due_within_days.is_none() {
-            self.firm.enqueue(Change::DueWithin(Some(days)))?;
-        }
-        Ok(())
     }
 
     /// A user's account by the newest saved book, or null, for a program and for a person.

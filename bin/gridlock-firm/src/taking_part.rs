@@ -115,6 +115,7 @@ impl Explanations {
         let day = self.day.filter(|_| line.open_cents > 0)?;
         match line.told {
             Told::Matched => Some(Reason::Matched),
+            Told::Cash => None,
             Told::AmountDiffers => Some(Reason::AmountDiffers),
             Told::Nothing if self.last_days.get(&Key::of(invoice)).is_some_and(|&last| last < day) => {
                 Some(Reason::DroppedOut)

@@ -315,7 +315,7 @@ pub struct Line {
     pub told: Told,
 }
 
-/// What a firm learns of the other firm's copy of an invoice. Each but the first is one bit above the open amount.
+/// What a firm learns of the other firm's copy of an invoice. A match and a difference are each one bit above the open amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Told {
     /// It was not found, or the charter or the other firm does not let it be told. These look alike.
@@ -324,6 +324,8 @@ pub enum Told {
     Matched,
     /// It has another.
     AmountDiffers,
+    /// It is no invoice, but the net of a deposit and its room. No statement has a bit for this: the client says it.
+    Cash,
 }
 
 /// Reads a statement: one line for each slot of the book.

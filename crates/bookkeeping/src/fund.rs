@@ -9,7 +9,9 @@ use crate::bounds::value;
 use crate::markup::cell;
 use crate::money::{DecimalMark, parse_amount};
 
-const HEADER: [&str; 5] = ["user", "total_paid_in", "total_asked_for", "total_posted", "accept_up_to"];
+/// The last column may be left out.
+const HEADER: [&str; 6] =
+    ["user", "total_paid_in", "total_asked_for", "total_posted", "accept_up_to", "corrections"];
 
 /// One row of a fund's file. Its totals are since the account was opened.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +26,8 @@ pub struct FundAccount {
     pub posted_cents: i64,
     /// The deposit up to which it accepts others' cash.
     pub limit_cents: u64,
+    /// How often one of its totals has been lowered.
+    pub corrections: u32,
 }
 
 /// Why a fund's file is refused whole.
@@ -38,10 +42,13 @@ impl FundAccount {
     /// Reads a fund's file.
     pub fn read_all(file: &[u8]) -> Result<Vec<Self>, FundFileError> {
         let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(file);
-        if !reader.headers().is_ok_and(|header| header.iter().eq(HEADER)) {
+        if !reader
+            .headers()
+            .is_ok_and(|header| header.iter().eq(HEADER.into_iter().take(header.len().max(5))))
+        {
             return Err(FundFileError {
                 line: 1,
-                problem: format!("the header must be {}", HEADER.join(",")),
+                problem: format!("the header must be {}", HEADER[..5].join(",")),
             });
         }
         // The last amount of a file that was cut short would be read as a smaller one.
@@ -57,7 +64,7 @@ impl FundAccount {
         let account = |record: csv::Result<csv::StringRecord>| {
             let record = record.map_err(|error| FundFileError {
                 line: line_at(error.position()),
-                problem: "it must have five cells, in UTF-8".into(),
+                problem: "it must have a cell for each column, in UTF-8".into(),
             })?;
             let once = |it: Self| match users.insert(it.user.clone()) {
                 true => Ok(it),
@@ -80,6 +87,8 @@ impl FundAccount {
         };
         let unsigned =
             |column| u64::try_from(signed(column)?).map_err(|_| format!("{} is below zero", HEADER[column]));
+        let corrections =
+            record.get(5).map_or(Ok(0), str::parse).map_err(|_| "corrections must be a whole number")?;
         let limit_cents = unsigned(4)?;
         if limit_cents > MAX_AMOUNT_CENTS {
             return Err(format!("{} is above {}", HEADER[4], Money::cents(MAX_AMOUNT_CENTS)));
@@ -90,6 +99,7 @@ impl FundAccount {
             asked_cents: unsigned(2)?,
             posted_cents: signed(3)?,
             limit_cents,
+            corrections,
         })
     }
 }
@@ -120,7 +130,8 @@ mod tests {
     use super::*;
 
     fn read(rows: &str) -> Result<Vec<FundAccount>, String> {
-        FundAccount::read_all(format!("{}\n{rows}", HEADER.join(",")).as_bytes()).map_err(|it| it.to_string())
+        FundAccount::read_all(format!("{}\n{rows}", HEADER[..5].join(",")).as_bytes())
+            .map_err(|it| it.to_string())
     }
 
     #[test]
@@ -131,6 +142,7 @@ mod tests {
             asked_cents: 50,
             posted_cents: -107,
             limit_cents: 0,
+            corrections: 0,
         };
         assert_eq!(read("de 1,600,0.5,-1.07,0\r\n"), Ok(vec![account]));
         assert_eq!(read(""), Ok(vec![]));
@@ -147,7 +159,7 @@ mod tests {
             ("A,1,0,0,99999999999\n", "line 2: accept_up_to is above 10,995,116,277.75"),
             ("A,1,0,0,0\na,2,0,0,0\n", "line 3: A is listed twice"),
             ("-,1,0,0,0\n", "line 2: \"-\" is no firm's id"),
-            ("A,1,0,0\n", "line 2: it must have five cells, in UTF-8"),
+            ("A,1,0,0\n", "line 2: it must have a cell for each column, in UTF-8"),
             ("A,1,0,0,20", "line 2: it has no line end, so the file may be cut short"),
         ] {
             assert_eq!(read(rows), Err(problem.into()));

@@ -85,6 +85,9 @@ def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None, as_state
             run = statement["run"]
             if last >= run:
                 continue
+            if any(row.get("is_cash") for row in statement["invoices"]):
+                message = f"run {run} has moved your deposit with a fund, for which this connector has no account"
+                raise Error("cash", f"{message}. Book it by hand, and give --booked-through {run}")
             accounts = Accounts(items, firm.run("contact"))
             if is_answered:
                 # One number cannot say that a later run is booked and an earlier one is not.

@@ -82,7 +82,7 @@ pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
         report["ask_for_cents"] = json!(asked_cents);
         text += &format!("\nAsk the fund to pay out {} {}.", session.currency(), Money::cents(asked_cents));
     }
-    if let Some(days) = session.firm.sheet()?.due_within_days.filter(|_| is_joining) {
+    if let Some(days) = session.firm.sheet()?.bills_due_within().filter(|_| is_joining) {
         text +=
             &format!("\nBills wait until they are due within {days} days: see `choose --bills-due-within`.");
     }

@@ -83,14 +83,15 @@ async fn has_a_book(session: &Session, out: &Output) -> Result<bool, Error> {
     }
 }
 
-fn describe(&Sheet { choices, due_within_days, .. }: &Sheet) -> (Value, String) {
+fn describe(sheet @ &Sheet { choices, due_within_days, .. }: &Sheet) -> (Value, String) {
     let stands = count(choices.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS).into(), "day");
     let drops = match choices.days_before_paying {
         Some(days) => format!("A bill's last run is {} before it is due.", count(days.max(1).into(), "day")),
         None => "Bills do not drop out before they are due.".into(),
     };
     let tells = if choices.tells_partners { "are" } else { "are not" };
-    let waits = due_within_days
+    let waits = sheet
+        .bills_due_within()
         .map(|days| format!(" Bills wait until they are due within {}.", count(days.into(), "day")));
     let waits = waits.unwrap_or_default();
     let text = format!(

@@ -19,7 +19,7 @@ use crate::session::Session;
 /// room, and writes what to post and what may be paid out. If it fails, pay nothing out.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A CSV file with the columns user,total_paid_in,total_asked_for,total_posted,accept_up_to.
+    /// A CSV file with the columns user,total_paid_in,total_asked_for,total_posted,accept_up_to, and perhaps corrections.
     accounts: PathBuf,
     /// The last run whose postings the file shows, or 0.
     #[arg(long, value_name = "RUN")]
@@ -33,8 +33,7 @@ pub struct Args {
     /// Where to write each run's total on deposits and rooms, for the manager's `report --fund-totals`.
     #[arg(long, value_name = "FILE")]
     totals: Option<PathBuf>,
-    /// Take the file's word, whatever earlier ones said: for the first file, after a new key or a restore, and to correct a
-    /// mistake. Never give it from a script.
+    /// Take the file's word on what is posted: for the first file, and after a new key or a restore. Never give it from a script.
     #[arg(long)]
     restate: bool,
 }
@@ -105,8 +104,9 @@ fn read(session: &Session, path: &Path) -> Result<Vec<(String, Totals)>> {
     let accounts = FundAccount::read_all(&file).map_err(|error| refused(&error.to_string()))?;
     let is_own = |it: &FundAccount| it.user == session.firm.id().as_str();
     ensure!(!accounts.iter().any(is_own), refused("it lists the fund itself"));
-    let totals = |FundAccount { user, paid_in_cents, asked_cents, posted_cents, limit_cents }| {
-        (user, Totals { paid_in_cents, asked_cents, posted_cents, limit_cents })
-    };
+    let totals =
+        |FundAccount { user, paid_in_cents, asked_cents, posted_cents, limit_cents, corrections }| {
+            (user, Totals { paid_in_cents, asked_cents, posted_cents, limit_cents, corrections })
+        };
     Ok(accounts.into_iter().map(totals).collect())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source};
-use gridlock_client::rules::{Change, Export, Extent, Files, Sender, Sheet};
+use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
 use gridlock_protocol::{Account, Digest, RunId, SERVERS};
 use serde_json::{Value, json};
@@ -211,10 +211,11 @@ impl Round<'_> {
             }
         }
         let queued = self.try_again(account).and(queued);
-        let has_files = self.done.sent.is_some();
+        let has_a_deposit = || session.firm.cash().is_ok_and(|cash| cash.is_some_and(|it| !it.is_fund));
+        let keeps_the_book = self.done.sent.is_some() || has_a_deposit();
         if session.firm.has_unsaved_changes()?
-            || (has_files && account.is_some_and(Firm::was_sent_during_a_run))
-            || (has_files && self.bills_may_have_come_due(account)?)
+            || (keeps_the_book && account.is_some_and(Firm::was_sent_during_a_run))
+            || (keeps_the_book && self.bills_may_have_come_due(account)?)
         {
             self.sent = Some((self.save(account).await?, report));
         }
@@ -226,8 +227,7 @@ impl Round<'_> {
         let firm = &self.session.firm;
         let saved_for = firm.first_and_last_receipts()?.map(|[_, last]| last.admission.run);
         let is_for_an_earlier_run = saved_for.zip(account).is_some_and(|(run, it)| run < it.open_run);
-        let has_a_need = |sheet: Sheet| sheet.due_within_days.is_some() || sheet.cash.is_some();
-        Ok(is_for_an_earlier_run && has_a_need(firm.sheet()?))
+        Ok(is_for_an_earlier_run && firm.sheet()?.bills_due_within().is_some())
     }
 
     /// Each try would use up one of the run's books, so rejected files wait until the rules would take them.

@@ -215,8 +215,9 @@ fn a_users_statement_has_one_net_line_and_its_watch_renews_the_rows() {
     a.night_of_cash([150, 600]);
     let statement = a.run("statement");
     let lines = statement["invoices"].as_array().unwrap().iter().filter(|it| it["counterparty"] == "B");
-    let lines = Vec::from_iter(lines.map(|it| json!([it["side"], it["number"], it["setoff_cents"]])));
-    assert_eq!(lines, [json!(["receivable", "Gridlock cash", 45_000])]);
+    let lines =
+        Vec::from_iter(lines.map(|it| json!([it["side"], it["number"], it["setoff_cents"], it["is_cash"]])));
+    assert_eq!(lines, [json!(["receivable", "Gridlock cash", 45_000, true])]);
     assert_eq!(statement["payables"]["setoff_cents"], 45_000);
     assert_eq!(a.error_of("notice --counterparty B --out notice.txt"), "no_setoff");
     a.run("notice --counterparty C --out notice.txt");
@@ -237,7 +238,7 @@ fn a_users_statement_has_one_net_line_and_its_watch_renews_the_rows() {
 #[test]
 fn a_user_takes_money_out_changes_its_limit_and_leaves() {
     let a = user();
-    assert_eq!(a.run("choose")["due_within_days"], 13);
+    assert!(a.text("choose").contains("due within 13 days"));
     assert_eq!(a.error_of("cash pay-out 600.01"), "bad_setting");
     assert_eq!(a.run("cash pay-out 100")["ask_for_cents"], 10_000);
     a.run("cash join B --accept-up-to 2000");
@@ -249,14 +250,81 @@ fn a_user_takes_money_out_changes_its_limit_and_leaves() {
     assert_eq!(a.run("cash leave")["cash"], json!(null));
     assert_eq!((a.cash_rows(), a.offered("C/1")), ([0, 0], 500));
     assert_eq!(a.error_of("cash pay-in 1"), "not_joined");
+    assert_eq!(a.error_of("cash join B --accept-up-to 1000 --balance 5 --posted-through 9"), "not_published");
+    assert!(!a.text("choose").contains("due within"));
 }
 
 #[test]
-fn a_pay_in_that_is_repeated_after_its_book_was_lost_counts_once() {
+fn a_command_that_is_repeated_after_a_failure_counts_once() {
     let a = user();
-    a.killed("cash pay-in 50", Fate::Lost);
+    for (fate, deposit) in Fate::BOTH.into_iter().zip([630, 660]) {
+        for line in ["cash pay-in 50", "cash pay-out 20"] {
+            a.killed(line, fate);
+            a.run(line);
+        }
+        assert_eq!(a.cash_rows()[1], deposit);
+    }
+    a.held_up("send", |_| assert_eq!(a.error_of("cash pay-in 50"), "in_use"));
+    a.watch("open.csv");
     a.run("cash pay-in 50");
-    assert_eq!(a.cash_rows(), [350, 650]);
+    assert_eq!(a.cash_rows()[1], 710);
+}
+
+#[test]
+fn a_deposit_pays_no_bill_long_before_it_is_due() {
+    let a = Desk::new();
+    a.export("open.csv", "C/1=500");
+    a.write("open.csv", &format!("side,counterparty,number,amount,due\npayable,C,1,500,{}\n", a.date(14)));
+    a.run("send open.csv");
+    a.run("cash join B --accept-up-to 1000");
+    assert_eq!(a.offered("C/1"), 0);
+    a.run("cash leave");
+    assert_eq!(a.offered("C/1"), 500);
+}
+
+#[test]
+fn a_watch_without_files_renews_the_rows_too() {
+    let a = user();
+    a.night_of_cash([150, 600]);
+    a.watch("");
+    assert_eq!(a.cash_rows(), [850, 150]);
+}
+
+#[test]
+fn a_net_line_that_was_booked_on_the_fund_as_a_partner_is_no_refund() {
+    let a = user();
+    a.night_of_cash([150, 600]);
+    assert_eq!(a.send_booked(1, "C/1=50 >C/2=70 >B/=-450")["refunds"], json!([]));
+    assert_eq!(a.run("cash leave")["refunds"], json!([]));
+}
+
+#[test]
+fn an_invoice_does_not_pass_for_cash() {
+    let a = Desk::new().with_a_sale();
+    a.write(
+        "open.csv",
+        "side,counterparty,number,amount,name\npayable,B,Gridlock cash,100.00,Cash account\n",
+    );
+    a.run("send open.csv");
+    a.night_of_all();
+    assert!(!a.run("statement").to_string().contains("is_cash"));
+    a.run("notice --counterparty B --out notice.txt");
+}
+
+#[test]
+fn a_file_from_before_a_correction_is_refused() {
+    let fund = fund();
+    let laptop = fund.recovered("laptop");
+    let line = fund.fund_line([900, 0, 0], "0");
+    fund.run(&line);
+    assert_eq!(fund.refusal([600, 0, 0], "0 --restate"), "old_files");
+    let header = "user,total_paid_in,total_asked_for,total_posted,accept_up_to,corrections";
+    fund.write("accounts.csv", &format!("{header}\nB,600,0,0,1000,1\n"));
+    fund.run(&line);
+    for flags in ["0", "0 --restate"] {
+        assert_eq!(laptop.refusal([900, 0, 0], flags), "old_files");
+    }
+    assert_eq!(fund.cash_rows()[0], 600);
 }
 
 #[test]
@@ -268,6 +336,7 @@ fn a_sum_of_erased_statements_has_one_net_line_too() {
     (0..3).for_each(|_| a.night_of_cash([0, 0]));
     let sum = a.run("statement --run 2");
     assert_eq!((&sum["summed_from"], &sum["receivables"]["setoff_cents"]), (&json!(1), &json!(20_000)));
+    assert_eq!(sum["invoices"][1]["is_cash"], true);
     assert_eq!(a.run("cash")["cash"]["deposit_cents"], json!(null));
     assert_eq!(a.error_of("cash join B --accept-up-to 1000"), "not_joined");
 }

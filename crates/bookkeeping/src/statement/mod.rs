@@ -5,7 +5,7 @@ mod month;
 mod page;
 mod payments;
 
-use gridlock_book::{Invoice, Line, Side};
+use gridlock_book::{Invoice, Line, Side, Told};
 use serde::Serialize;
 
 pub(crate) use self::bank::ACCOUNT;
@@ -91,6 +91,9 @@ pub struct Row {
     pub sums: Sums,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
+    /// It is no invoice, but what the run has moved in an account with a fund.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_cash: bool,
 }
 
 /// Whether an invoice took part in a run, and if not then why.
@@ -164,6 +167,7 @@ impl Statement {
                 due,
                 sums,
                 reason,
+                is_cash: line.told == Told::Cash,
             });
         }
         if !heading.incomplete && payables.setoff_cents != receivables.setoff_cents {

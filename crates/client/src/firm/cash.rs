@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Firm, setoffs::RunSetoffs};
 use crate::Error;
-use crate::rules::{Cash, CashFacts, Missing, Rejection, movement};
+use crate::rules::{Cash, CashChange, CashFacts, Change, Missing, Rejection, Totals, movement};
 
 /// What one run has moved in one account of a fund's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,6 +57,14 @@ impl Firm {
             cash.catch_up(self.facts_after(basis)?.0.runs());
         }
         Ok(Some(cash))
+    }
+
+    /// What the last [amendment](CashChange::Amend) in the queue asks. Its book may have been saved without a word of that.
+    pub fn queued_amendment(&self) -> Result<Option<(Totals, Totals)>, Error> {
+        Ok(self.queue_with(&[])?.into_iter().rev().find_map(|entry| match entry.change {
+            Change::Cash(CashChange::Amend { from, to }) => Some((from, to)),
+            _ => None,
+        }))
     }
 
     /// A fund's postings after this run, oldest first, and the last run that they cover. It needs no network.

@@ -329,11 +329,11 @@ impl Firm {
         let total = |side| lines.iter().filter(|it| it.0.side == side).map(|it| it.1.cents).sum::<u64>();
         let is_incomplete =
             Some(first_run) <= self.incomplete_through()? || total(Side::Payable) != total(Side::Receivable);
-        let line = |(invoice, (_, setoff)): (Invoice, (_, crate::rules::Setoff))| {
+        let line = |(invoice, (key, setoff)): (Invoice, (crate::rules::Key, crate::rules::Setoff))| {
             let line = gridlock_book::Line {
                 open_cents: invoice.amount_cents,
                 setoff_cents: setoff.cents,
-                told: Told::Nothing,
+                told: if key.is_cash() { Told::Cash } else { Told::Nothing },
             };
             (invoice, line)
         };

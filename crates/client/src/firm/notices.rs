@@ -2,14 +2,11 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gridlock_book::normalise_firm_id;
+use gridlock_book::{Told, normalise_firm_id};
 use gridlock_protocol::{Attested, Dateline, FirmId, Notice, Refusal, RunId};
 
 use super::Firm;
-use crate::{
-    Error,
-    rules::{Key, is_a_cash_line},
-};
+use crate::{Error, rules::Key};
 
 impl Firm {
     /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch, since
@@ -86,7 +83,7 @@ impl Firm {
         let to = FirmId::new(normalise_firm_id(counterparty))?;
         let statement = self.statement(run)?;
         let wanted = statement.lines.iter().filter(|(it, line)| {
-            it.entry().counterparty == to.tag() && line.setoff_cents > 0 && !is_a_cash_line(it)
+            it.entry().counterparty == to.tag() && line.setoff_cents > 0 && line.told != Told::Cash
         });
         let wanted: HashSet<_> = wanted.map(|(invoice, _)| Key::of(invoice)).collect();
         if wanted.is_empty() {

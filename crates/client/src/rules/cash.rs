@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::Key;
 
 /// What a statement calls the net line of an account.
-pub const CASH_NUMBER: &str = "Gridlock cash";
+const CASH_NUMBER: &str = "Gridlock cash";
 const CASH_NAME: &str = "Cash account";
 
 /// That of both rows. No invoice has it, since no normalised number has a space.
@@ -71,6 +71,8 @@ pub struct Totals {
     pub posted_cents: i64,
     /// No run raises the deposit above this.
     pub limit_cents: u64,
+    /// How often the fund has lowered one of the first two. That tells a row from before a correction from a later one.
+    pub corrections: u32,
 }
 
 /// One command's wish.
@@ -82,7 +84,7 @@ pub enum CashChange {
         users: Vec<(String, Totals)>,
         /// They show the setoffs up to this run.
         posted_through: RunId,
-        /// A person says that they are right, whatever the sheet has.
+        /// A person says that their postings are right, whatever the sheet has.
         is_restated: bool,
     },
     /// A user opens its account, or states it anew.
@@ -144,7 +146,7 @@ pub enum CashRejection {
     )]
     Disagrees(String),
     #[error(
-        "a total of {0} is lower than in an earlier file. Give today's file, or correct a mistake with --restate"
+        "a total of {0} is lower than in an earlier file. Give today's file. To correct a mistake, raise that row's `corrections`"
     )]
     Fallen(String),
     #[error("a file that restates the accounts must have all that were ever opened, and this lacks {0}")]
@@ -275,7 +277,7 @@ impl CashChange {
         let reliable = old.filter(|old| old.basis.is_some());
         match self {
             Self::Leave => Ok(None),
-            Self::Accounts { .. } | Self::Join { .. } if is_stale => Err(CashRejection::Outdated),
+            _ if is_stale => Err(CashRejection::Outdated),
             Self::Accounts { users, posted_through, is_restated } => {
                 if !is_restated && reliable.is_none() {
                     return Err(CashRejection::NotStated);
@@ -327,15 +329,14 @@ impl Cash {
                 continue;
             };
             account.released_cents = was.released_cents;
-            if account.totals.asked_cents < was.released_cents {
+            let (new, old) = (account.totals, was.totals);
+            let has_fallen = new.paid_in_cents < old.paid_in_cents || new.asked_cents < old.asked_cents;
+            if new.asked_cents < was.released_cents {
                 return Err(CashRejection::AlreadyReleased(was.id.clone()));
-            } else if is_restated {
-                continue;
-            } else if account.totals.paid_in_cents < was.totals.paid_in_cents
-                || account.totals.asked_cents < was.totals.asked_cents
+            } else if new.corrections < old.corrections || (new.corrections == old.corrections && has_fallen)
             {
                 return Err(CashRejection::Fallen(was.id.clone()));
-            } else if account.totals.posted_cents != was.totals.posted_cents {
+            } else if !is_restated && new.posted_cents != old.posted_cents {
                 return Err(CashRejection::Disagrees(was.id.clone()));
             }
         }
@@ -412,13 +413,5 @@ pub(crate) fn cash_line(side: Side, counterparty: String, cents: u64) -> (Invoic
         issued: String::new(),
         due: String::new(),
     };
-    (
-        invoice,
-        gridlock_book::Line { open_cents: cents, setoff_cents: cents, told: gridlock_book::Told::Nothing },
-    )
-}
-
-/// Whether a line of a statement is such a one, and no invoice.
-pub fn is_a_cash_line(invoice: &Invoice) -> bool {
-    invoice.number == CASH_NUMBER && invoice.name == CASH_NAME
+    (invoice, gridlock_book::Line { open_cents: cents, setoff_cents: cents, told: gridlock_book::Told::Cash })
 }

@@ -61,9 +61,7 @@ pub use self::{
     afresh::start_afresh,
     apply::apply,
     barred::{Barred, Settled, Trace},
-    cash::{
-        CASH_NUMBER, Cash, CashAccount, CashChange, CashFacts, CashRejection, Runs, Totals, is_a_cash_line,
-    },
+    cash::{Cash, CashAccount, CashChange, CashFacts, CashRejection, Runs, Totals},
     change::{
         Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued,
         Rejection, Sender, Sighting, Which,

@@ -169,7 +169,15 @@ pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
         if let Ok(cents @ 1..) = u64::try_from(-lines.iter().map(|line| line.cents.min(0)).sum::<i128>()) {
             offer.credit_cents.insert(account, cents);
         }
-        if lines.iter().map(|line| line.cents).sum::<i128>() < 0 && reckoning.is_a_lists_balance(&lines) {
+        // A ledger that has booked a deposit's net line on the fund as a partner shows a credit there.
+        let has_cash = || {
+            sheet.cash.as_ref().is_some_and(|cash| cash.accounts.contains_key(&account.partner))
+                || facts.cash.setoffs.iter().any(|(_, key, _)| key.partner == account.partner)
+        };
+        if lines.iter().map(|line| line.cents).sum::<i128>() < 0
+            && !has_cash()
+            && reckoning.is_a_lists_balance(&lines)
+        {
             offer.refunds.extend(reckoning.refund(&lines));
             let in_doubt = reckoning.unbooked_runs(&lines).filter(|&run| run <= sheet.may_be_booked);
             offer.run_in_doubt = offer.run_in_doubt.max(in_doubt.max());
@@ -263,7 +271,7 @@ impl<'a> Reckoning<'a> {
     }
 
     fn is_not_due(&self, row: &Row) -> bool {
-        let Some(days) = self.sheet.due_within_days else { return false };
+        let Some(days) = self.sheet.bills_due_within() else { return false };
         let bill = row.invoice.as_ref().filter(|it| it.side == Side::Payable);
         let due = bill.and_then(|it| row.pay_day.or(parse_day(&it.due)));
         due.is_some_and(|due| due.0 > self.facts.now.day.0.saturating_add(days))

@@ -21,6 +21,9 @@ const ROWS_A_SLOT: usize = 4;
 /// A credit counts for so many of those.
 const ROWS_A_CREDIT: usize = 2;
 
+/// See [`Sheet::bills_due_within`].
+const DAYS_WITH_CASH: u16 = 6;
+
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
@@ -433,6 +436,14 @@ impl Sheet {
         let of_exports = self.exports.iter().map(|file| file.basis);
         let of_cash = self.cash.as_ref().and_then(|cash| cash.basis);
         of_rows.flatten().chain(of_exports).chain(of_cash).fold(before_recent_runs, RunId::min)
+    }
+
+    /// Bills wait until they are due within so many days. A deposit must not pay them long before the firm would, so unless
+    /// it has [chosen](Self::due_within_days), a user's take part only in their last days.
+    pub fn bills_due_within(&self) -> Option<u16> {
+        let is_a_user = self.cash.as_ref().is_some_and(|cash| !cash.is_fund);
+        let last_days = self.choices.days_before_paying.unwrap_or(0).saturating_add(DAYS_WITH_CASH);
+        self.due_within_days.or(is_a_user.then_some(last_days))
     }
 
     /// The last run that the firm or its ledger has said to be booked.
