@@ -61,7 +61,7 @@ Another model tried to break it, in one process. It could not spend a cent twice
 
 ## Tests
 
-- `crates/client/tests/cash.rs` plays 10,000 seeds of 300 steps against a true ledger, with the pure rule and a model of the servers. No book that can be in a run ever offers more than a true balance, and at rest the book has the true ones. `tools/planted-mistakes.toml` has three mistakes that it catches, one only with its 8,186th seed.
+- `crates/client/tests/cash.rs` plays 10,000 seeds of 300 steps against a true ledger, with the pure rule and a model of the servers. No book that can be in a run ever offers more than a true balance, and at rest the book has the true ones. `tools/planted-mistakes.toml` has three mistakes that it caught, one only with its 8,186th seed.
 - `bin/gridlock-firm/tests/scenes/cash.rs` has the real commands and the servers' real rules.
 - `bin/gridlock/tests/cooperative/cash.rs` has two nights on seven real servers. A deposit of 600 discharges 1,000, and each statement agrees with the postings.
 
@@ -77,12 +77,16 @@ Rehearsals with deposits of 1% of each firm's debts, against OR-Tools. Each is o
 
 An auditor's totals were two points higher, since they count the deposits twice.
 
+At full size we rehearsed one `nightly` of 400,000 users and 8.1 million invoices (seed 7405, `--usual-slots 8`). It cleared 5.95%, where the optimum without cash is 1.37%. That took 2.12e12 gates and 199,076 trips, and was not compared with OR-Tools.
+
 The fund's command for 400,000 users took 25 and 30 s and 1.3 GB, with a development build that shared two cores with seven real servers and a rehearsal. Its book is 30 MB. That was before any run. Each sending reads the setoffs of the last 35 runs, and we have not measured that at this size.
 
 ## What is left
 
 - `pay --through-fund`, which would write the transfer for the bills that are due. A firm pays in by hand.
 - A user's figures must equal the fund's to the cent, and nothing tells it why its deposit took no part.
+- A pay-in that was saved unheard counts twice in the user's own book if it is repeated after another sending. The deposit then takes no part until the user takes over the fund's balance.
+- A user can lengthen the wait of undue bills, but `off` does not end it.
 - Notices omit the fund's rows, so after a restore a fund that missed a lost run has only its users' word.
 - An account is never forgotten, and keeps its two slots. That holds for a mistyped id too.
 - The connectors for Tryton and GnuCash cannot book the net line.
