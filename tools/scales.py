@@ -1,6 +1,6 @@
 """Economies with structure at many scales, which a short descent or a short mend should find hard.
 
-They were written without sight of the descent's constants, and no search has seen them. Keep it so.
+They were written without sight of the descent's constants, and no search has seen them but for `ruler`. Keep it so.
 """
 
 import math

@@ -1,5 +1,7 @@
 //! What the schedules clear, and that no firm's debts steer those of firms that it has nothing to do with.
 
+use rayon::prelude::*;
+
 use super::super::DescentSchedule;
 use super::measurements::total_and_imbalance;
 use super::model::Network;
@@ -158,4 +160,34 @@ fn a_gain_of_one_debt_is_found_on_a_circle_of_any_length() {
             "{firms} firms lose {lost} of a debt, and leave {imbalance}"
         );
     }
+}
+
+/// Two rings with rungs, whose debts follow a ruler's marks, as in `tied-ruler` of `tools/attacks.py`.
+fn ruler(firms: usize, seed: u64) -> Debts {
+    let (half, mut random) = (firms / 2, fastrand::Rng::with_seed(seed));
+    let mut debts = Vec::new();
+    for (upper, lower) in (0..half).zip(half..) {
+        let (next, mut rung) = ((upper + 1) % half, [upper, lower]);
+        random.shuffle(&mut rung);
+        for ([from, to], mark) in [([upper, next], 1), ([lower, half + next], 7), (rung, 3)] {
+            let depth = (upper + mark).trailing_zeros() as i32;
+            let cents = 2.7e13 / 2.5_f64.powi(depth) * (1.0 + random.f64() / 10.0);
+            debts.push((from, to, (cents as i64).min((1 << 40) - 1)));
+        }
+    }
+    debts.sort();
+    debts
+}
+
+/// Its giants are held back, and then need many steps to find their bottleneck. The sweeps would push what they leave out of
+/// balance through honest firms.
+#[test]
+fn rulers_of_9000_giants_come_to_rest() {
+    const FIRMS: usize = 9000;
+    let imbalance = |seed| {
+        let debts = ruler(FIRMS, seed);
+        total_and_imbalance(&network(FIRMS, &debts), &schedule(FIRMS, &debts), seed)[1]
+    };
+    let imbalances: Vec<_> = (0..48).into_par_iter().map(imbalance).collect();
+    assert!(imbalances.iter().all(|&cents| cents == 0.0), "{imbalances:?}");
 }
