@@ -37,5 +37,6 @@ No share of the optimum is guaranteed. See [where it is weak](../../docs/descent
 - [What an iteration costs](what-an-iteration-costs.md)
 - [Flows that wait for their prices](flows-that-wait-for-their-prices.md)
 - [A calmer descent](a-calmer-descent.md)
+- [Rulers and wavy nets](rulers-and-wavy-nets.md)
 
-Code and data: [`calmer-model.patch`](calmer-model.patch), [`fewer-steps-model.patch`](fewer-steps-model.patch), [`half-a-number-a-stop.patch`](half-a-number-a-stop.patch), [`interior-point-model/`](interior-point-model/), [`ledger-of-gates.patch`](ledger-of-gates.patch).
+Code and data: [`calmer-model.patch`](calmer-model.patch), [`fewer-steps-model.patch`](fewer-steps-model.patch), [`half-a-number-a-stop.patch`](half-a-number-a-stop.patch), [`interior-point-model/`](interior-point-model/), [`ledger-of-gates.patch`](ledger-of-gates.patch), [`rulers-model.patch`](rulers-model.patch).

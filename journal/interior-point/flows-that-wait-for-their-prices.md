@@ -69,4 +69,4 @@ Its flows come within a tenth of the optimum, and then its prices run away. Thes
 | A subtree's longest step is halved; doubled | 12; 4 |
 
 So the limit on a subtree's step holds the prices back. With four times that limit in the first two thirds of the steps, 4 of 25 runs on five such nets fail where 18 did, and none of 18 dense nets where one did.
-But giants and near ties then lose 0.25 and 0.7 in *q*. We did not take it, since the tests of quality have not run with it. It adds 200 to the first two numbers of `limit` in `tuning/large.rs`.
+But giants and near ties then lose 0.25 and 0.7 in *q*. We did not take it, since the tests of quality have not run with it. It adds 200 to the first two numbers of `limit` in `tuning/large.rs`. [We later took half of it](rulers-and-wavy-nets.md).
