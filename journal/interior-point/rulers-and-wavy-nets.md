@@ -3,7 +3,7 @@
 10 January 2027.
 
 **The problem.** After [the hold](flows-that-wait-for-their-prices.md), 9,000 colluders whose debts follow a ruler's marks left honest firms as little as 52%, and a wavy net 33%.
-**The wavy net is now cured in all draws that we rehearsed. The ruler wins less often and takes less, but it still wins.**
+**Both now win in about one draw of ten or fewer, and take less. Neither is cured.**
 
 Trials are in the solver's integer model, with `rulers-model.patch`, on a `market` of 1,000 firms. A run *fails* if honest firms lose 1%, or the whole economy 1e-3. The samples are small, so a difference of two runs is noise.
 
@@ -89,3 +89,10 @@ A third cycle of sweeps, or five more rounds in their mends, changed nothing on 
 
 ## Rehearsals on fresh seeds
 
+| `market` of 1,000 firms, seeds 7701 to 7706 | Draws under 99% | Worst |
+|---|--:|--:|
+| `tied-ruler` | 0 of 6 | 100.00% |
+| `fed-ruler` | 0 of 6 | 100.15% |
+| `wavy-net` | **1 of 6** | **81%** |
+
+After that miss we tried the model again. With today's constants 5 of 45 wavy nets fail, and with the former hold 4 of 45. A limit that is 1.4 to 2 times higher cured all of 45, but then 7 of 30 hard rulers failed, by up to 49%. So the constants stay.
