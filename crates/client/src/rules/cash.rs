@@ -110,7 +110,7 @@ pub enum CashChange {
 /// What the rules know of the runs, beside [`Facts::published`](super::Facts::published).
 #[derive(Clone, Default)]
 pub struct CashFacts {
-    /// The [net](net_lines) setoffs with their runs. Those up to [`Cash::basis`] may be left out.
+    /// The net setoffs with their runs. Those up to [`Cash::basis`] may be left out.
     pub setoffs: Vec<(RunId, Key, u64)>,
     /// A setoff up to this run may be lost, erased or unreadable.
     pub known_after: RunId,
