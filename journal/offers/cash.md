@@ -77,7 +77,7 @@ Rehearsals with deposits of 1% of each firm's debts, against OR-Tools. Each is o
 
 An auditor's totals were two points higher, since they count the deposits twice.
 
-At full size we rehearsed one `nightly` of 400,000 users and 8.1 million invoices (seed 7405, `--usual-slots 8`). It cleared 5.95%, where the optimum without cash is 1.37%. That took 2.12e12 gates and 199,076 trips, and was not compared with OR-Tools.
+At full size we rehearsed one `nightly` of 400,000 users and 8.1 million invoices (seed 7405, `--usual-slots 8`). It cleared 5.95%, where the optimum without cash is 1.37%. That took 2.12e12 gates and 199,076 trips, which is 9.4% and 3% more than without the fund, though at another commit. It was not compared with OR-Tools.
 
 The fund's command for 400,000 users took 25 and 30 s and 1.3 GB, with a development build that shared two cores with seven real servers and a rehearsal. Its book is 30 MB. That was before any run. Each sending reads the setoffs of the last 35 runs, and we have not measured that at this size.
 
