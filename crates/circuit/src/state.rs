@@ -120,6 +120,8 @@ enum Format {
 
 enum Secret {
     Int(Vec<Evaluated>),
+    /// Not yet evaluated.
+    Recorded(Int),
     Rows(Rc<Rows>),
 }
 
@@ -146,6 +148,35 @@ impl SecretState {
             );
         }
         Ok(())
+    }
+
+    /// Keeps vectors without running their gates, so that what reads them can share their layers. They must be
+    /// [evaluated](Self::evaluate) within the step, and until then can be read only on their own span.
+    pub fn record(&mut self, entries: &[Entry]) {
+        for &Entry { ref name, value } in entries {
+            let (min, max) = value.range().into_inner();
+            self.insert(name.clone(), Format::Int { min, max }, Secret::Recorded(value.clone()));
+        }
+    }
+
+    fn recorded(&self) -> impl Iterator<Item = (&String, &Int)> {
+        self.parts.iter().filter_map(|(name, (_, secret))| match secret {
+            Secret::Recorded(value) => Some((name, value)),
+            _ => None,
+        })
+    }
+
+    /// Has the next evaluation take along all that is only [recorded](Self::record).
+    pub fn schedule_early(&self, machine: &mut Machine) {
+        self.recorded().for_each(|(_, value)| machine.schedule_early(value.bits()));
+    }
+
+    /// Evaluates and keeps all that.
+    pub fn evaluate(&mut self, machine: &mut Machine) -> Result<(), Abort> {
+        let recorded = Vec::from_iter(self.recorded().map(|(name, value)| (name.clone(), value.clone())));
+        let entries =
+            Vec::from_iter(recorded.iter().map(|(name, value)| Entry { name: name.clone(), value }));
+        if entries.is_empty() { Ok(()) } else { self.put(machine, &entries) }
     }
 
     /// Keeps a table.
@@ -175,7 +206,12 @@ impl SecretState {
 
     /// A vector, cut into the lanes of `span`.
     pub fn get(&mut self, key: Key<Vector>, span: &Span) -> Int {
-        self.numbers(&key.name(), |bits| bits.on_span(span))
+        let name = key.name();
+        if let Some((_, Secret::Recorded(value))) = self.parts.get(&name) {
+            assert!(value.span() == span, "`{name}` was recorded on another span");
+            return value.clone();
+        }
+        self.numbers(&name, |bits| bits.on_span(span))
     }
 
     /// [`SecretState::get`] for the last time.
@@ -250,6 +286,7 @@ impl SecretState {
         match &self.parts[&id.name].1 {
             Secret::Rows(rows) => Column::concat(rows.column().planes(), [rows.column()].into_iter()),
             Secret::Int(bits) => Evaluated::concat(bits),
+            Secret::Recorded(_) => panic!("`{}` was never evaluated", id.name),
         }
     }
 
@@ -258,6 +295,7 @@ impl SecretState {
         match &self.parts[&id.name].1 {
             Secret::Rows(_) => 1,
             Secret::Int(bits) => bits.len(),
+            Secret::Recorded(value) => value.bits().len(),
         }
     }
 

@@ -7,6 +7,7 @@
 
 pub mod benes;
 pub mod blend;
+pub mod combine;
 pub mod gf63;
 pub mod gf64;
 pub mod gram;

@@ -183,9 +183,11 @@ impl<'a> Play<'a> {
             self.read_through(self.needs[batch as usize]);
             self.push(Step::Depart, vec![batch], self.chains.after(batch));
         }
-        // One that is only relayed is given a trip too, since the other lanes may be behind.
+        // One that is only relayed is given a trip too, if there are other lanes, since those may be behind.
         let arrival = Arrival::Batch { register: batch, trips_made: trips_made + 1 };
-        self.carry(self.chains.pass(batch).1 + MESSAGE_BITS, self.chains.hand_over(batch), arrival);
+        let is_local = self.chains.lanes == 1 && self.chains.pass(batch).0 == 0;
+        let delay = if is_local { 0 } else { self.chains.hand_over(batch) };
+        self.carry(self.chains.pass(batch).1 + MESSAGE_BITS, delay, arrival);
     }
 
     fn carry(&mut self, bits: u64, delay: u64, arrival: Arrival) {
