@@ -10,7 +10,7 @@ use gridlock_book::Side;
 use gridlock_circuit::{Abort, Int, Key, Machine, OneHot, Vector};
 
 use super::parents::Parents;
-use super::tour::{Tour, stops_of};
+use super::tour::{Names, Tour, stops_of};
 use super::{Forest, Shape};
 use crate::{Oblivious, Sides};
 
@@ -30,6 +30,8 @@ pub struct ForestKey(pub usize);
 pub struct ForestCache {
     stored: BTreeMap<usize, Rc<Shape>>,
     pub(super) all: Vec<Rc<Shape>>,
+    /// In a small night, each tour leaves fresh names for the next.
+    pub(super) spare_names: Option<Names>,
 }
 
 impl ForestCache {
@@ -40,6 +42,7 @@ impl ForestCache {
     }
 
     pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
+        self.spare_names.map(|names| names.forget(machine)).transpose()?;
         self.all.iter().try_for_each(|shape| shape.tour.forget(machine))
     }
 }

@@ -12,6 +12,7 @@ mod eavesdropper;
 mod guards;
 mod openings;
 mod sequences;
+mod small_nights;
 
 use eavesdropper::Eavesdropper;
 
