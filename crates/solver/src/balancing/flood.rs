@@ -85,8 +85,8 @@ impl<'a> Flood<'a> {
             let joining = (0..SINK_CLASSES).filter(|&class| joins_at(self.sweep, class) == pass);
             let joining = Bits::parity_of(&graph.firms, joining.map(|class| sinks[class].clone()));
             self.reach(&self.reached | joining, pass);
-            let news = graph.neighbours(machine, std::slice::from_ref(&self.reached))?;
-            let fires = Sides::from_fn(|side| self.fire(side, &classes[side], &news[side][0], pass));
+            let news = graph.look_up_neighbours(machine, &self.reached)?;
+            let fires = Sides::from_fn(|side| self.fire(side, &classes[side], &news[side], pass));
 
             // A firm asks whether the XOR of the codes of its arcs that fire is not zero (Razborov, 1987).
             // That misses several arcs one time in six, and then it hears them in a later pass.
