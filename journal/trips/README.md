@@ -23,5 +23,6 @@ With a shorter descent and shorter passes, the pilot took [13 minutes](../measur
 - [Shallow sums for short vectors](shallow-sums.md)
 - [Flights: bytes and trips that overlap](flights.md)
 - [A slow member hears no gates](sparing-a-slow-member.md)
+- [Directories, and tours with one opening](directories.md)
 
-Code and data: [`flights/`](flights/), [`near-members-ripple.patch`](near-members-ripple.patch), [`told-gates-trials.patch`](told-gates-trials.patch).
+Code and data: [`directories/`](directories/), [`flights/`](flights/), [`near-members-ripple.patch`](near-members-ripple.patch), [`told-gates-trials.patch`](told-gates-trials.patch).
