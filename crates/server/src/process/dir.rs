@@ -12,6 +12,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use gridlock_custody::RunSeedStore;
@@ -98,8 +99,11 @@ impl ServerDir {
         self.0.join("pid")
     }
 
-    pub(super) fn socket_path(&self) -> PathBuf {
-        self.0.join("backup.sock")
+    /// Calls `with` on a name of the socket for backups. An address holds only 107 bytes, so that name leads through
+    /// a descriptor of the folder.
+    pub(super) fn at_socket<T>(&self, with: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
+        let folder = File::open(&self.0)?;
+        with(format!("/proc/self/fd/{}/backup.sock", folder.as_raw_fd()).into())
     }
 
     /// The directory of all that the server stores.

@@ -18,7 +18,7 @@ use crate::store::{BySize, FjallStore, Store};
 
 /// Answers one backup at a time, on a thread of its own. The caller must have claimed the folder.
 pub(in crate::process) fn serve_books(dir: &ServerDir, books: &Arc<Books>) {
-    let (path, books) = (dir.socket_path(), Arc::downgrade(books));
+    let books = Arc::downgrade(books);
     let answer = move |mut caller: UnixStream| -> io::Result<()> {
         loop {
             let key = decode(&read_record(&mut caller)?).map_err(io::Error::other)?;
@@ -26,16 +26,22 @@ pub(in crate::process) fn serve_books(dir: &ServerDir, books: &Arc<Books>) {
             write_record(&mut caller, &book.map_or(Vec::new(), |book| encode(&(book.signed, book.body))))?;
         }
     };
-    let listen = || {
+    let serving = listen(dir).and_then(|socket| {
+        let serve = move || socket.incoming().map_while(Result::ok).for_each(|caller| _ = answer(caller));
+        std::thread::Builder::new().name("backups".into()).spawn(serve)
+    });
+    if let Err(error) = serving {
+        tracing::warn!(%error, "this server cannot open backup.sock, so it can be backed up only while it is stopped");
+    }
+}
+
+fn listen(dir: &ServerDir) -> io::Result<UnixListener> {
+    dir.at_socket(|path| {
         fs::remove_file(&path).ok();
         let socket = UnixListener::bind(&path)?;
         fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-        let serve = move || socket.incoming().map_while(Result::ok).for_each(|caller| _ = answer(caller));
-        std::thread::Builder::new().name("backups".into()).spawn(serve)
-    };
-    if let Err(error) = listen() {
-        tracing::warn!(%error, path = %path.display(), "this server can be backed up only while it is stopped");
-    }
+        Ok(socket)
+    })
 }
 
 /// Where a backup reads books.
@@ -46,7 +52,7 @@ pub(super) enum BookSource {
 
 impl BookSource {
     pub fn open(dir: &ServerDir) -> Result<Self, ServerError> {
-        match UnixStream::connect(dir.socket_path()) {
+        match dir.at_socket(UnixStream::connect) {
             Ok(server) => Ok(Self::Running(server)),
             Err(_) => {
                 let _lock = dir.lock()?;
@@ -68,5 +74,21 @@ impl BookSource {
         };
         let missing = || io::Error::new(ErrorKind::NotFound, format!("the server lacks the book {}", key.1));
         Some(contents).filter(|contents| !contents.is_empty()).ok_or_else(missing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_running_server_is_reached_however_long_the_path_of_its_folder_is() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("long".repeat(50));
+        fs::create_dir(&path).unwrap();
+        let dir = ServerDir::new(&path);
+        let _socket = listen(&dir).unwrap();
+        assert!(path.join("backup.sock").exists());
+        assert!(matches!(BookSource::open(&dir), Ok(BookSource::Running(_))));
     }
 }
