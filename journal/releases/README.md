@@ -22,5 +22,6 @@ Tests open [what earlier releases really stored](what-a-release-stored.md). [A n
 - [Opening what an earlier release stored](what-a-release-stored.md)
 - [Changing the circuit without keeping the old one](changing-the-circuit.md)
 - [What the code for old releases is for](what-old-code-is-for.md)
+- [An upgrade from 0.2.0, on real servers](an-upgrade-from-0.2.0.md)
 - [Packages, alerts and the manager's page](packages-and-monitoring.md)
 - [Changes before the first release](changes-before-the-first-release.md)
