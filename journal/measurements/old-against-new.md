@@ -40,3 +40,21 @@ That is ten times as fast as the release, with 26% more memory. The release wait
 
 The median is 0.84 of the first version's. Sending took 4.2 s against 3.4, and fetching 3.0 against 1.8.
 This build lacks [the slower opening](../interior-point/a-slower-opening.md) and [the planned routes](../links/between-the-layers.md). We did not time those at this size.
+
+## 10 January 2027
+
+The machine was of the same kind, without AVX-512. Each run was `tools/bench FIRMS market SEED` on a release build, and the two commits took turns. Both generated the same file, by its SHA-256. **Every run cleared OR-Tools' optimum to the cent,** by `tools/optimum.py` on that file, and none redid an interval.
+
+### 40,000 firms against the first version, seed 6211
+
+| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| d092e5a | 1 | 446.61 | 456.10 | 11,577 | 59.66 | 3,907 | 51,911 | 167,163 | 27,898,554,183 |
+| 52956807 | 1 | 315.26 | 327.97 | 7,537 | 3.65 | 3,446 | 36,981 | 70,316 | 27,898,554,183 |
+| d092e5a | 2 | 419.60 | 428.15 | 11,015 | 1.94 | 3,938 | 51,853 | 167,305 | 27,898,554,183 |
+| 52956807 | 2 | 308.38 | 320.60 | 7,378 | 2.44 | 3,505 | 36,926 | 70,316 | 27,898,554,183 |
+| d092e5a | 3 | 416.65 | 425.42 | 10,926 | 1.80 | 4,038 | 51,949 | 167,163 | 27,898,554,183 |
+| 52956807 | 3 | 304.92 | 316.99 | 7,275 | 1.68 | 3,503 | 36,879 | 70,316 | 27,898,554,183 |
+
+The medians are 419.6 s and 308.4 s, or 0.73. An invoice took 236,000 gates and 154,000.
+**That is not the final circuit.** `2fecdd39` and `1736d0f1` have since given nights of this size the steps and iterations of a full-size one, so they now take longer.
