@@ -20,6 +20,7 @@ Each page's figures are those of the commit that it measured. [Performance](../.
 - [A pilot between cities in 13 minutes](a-pilot-in-13-minutes.md)
 - [Where a full-size night's time goes](where-the-time-goes.md)
 - [Nights on the final circuit](nights-on-the-final-circuit.md)
+- [The forecast against real nights](the-forecast-against-real-nights.md)
 
 ## The engine
 

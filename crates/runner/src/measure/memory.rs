@@ -85,3 +85,19 @@ fn memory_limit_bytes() -> Option<u64> {
     let of_the_process = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current);
     limits.filter_map(|limit| limit.trim().parse().ok()).chain(of_the_process).chain([kibibytes << 10]).min()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::memory_bytes;
+
+    /// The peak is that of `journal/measurements/the-forecast-against-real-nights.md`.
+    #[test]
+    #[should_panic(expected = "known bug: a server with workers outgrows its forecast")]
+    fn the_forecast_covers_a_measured_full_size_night_on_four_machines() {
+        let (slots, peak_bytes) = (27_489_080, 8_726_974_464);
+        assert!(
+            memory_bytes(slots, 4, 4) >= peak_bytes,
+            "known bug: a server with workers outgrows its forecast"
+        );
+    }
+}
