@@ -73,4 +73,20 @@ A bank's batch entry beside a payment run needed no change, and has a test. One 
 
 A run left it out, so a bill of the made-up month was never paid. No amount of a note was kept.
 
-Letting `confirm --all` cover it would have put the rest on offer again, on a reading that nobody had seen. Instead the row keeps its net amount for `pay` alone. That needs a credit note which fits, names only that e-invoice, and has had nothing paid out. Any further evidence, or the file's going, ends it. A note that comes after the bill has dropped out does not fit, and still needs `--open`.
+Letting `confirm --all` cover it would have put the rest on offer again, on a reading that nobody had seen. Instead the row keeps the note's number and its net amount, and only a run takes it off. That needs a credit note which fits, names only that e-invoice, and has had nothing paid out. Any further evidence, or the file's going, ends it. A note that comes after the bill has dropped out does not fit, and still needs `--open`.
+
+## A check of these fixes
+
+A model that had not written them found seven more ways within minutes. Each has a test.
+
+| Find | Rule now |
+|---|---|
+| A transfer to a factor named bills of the book at another amount, and passed while they stayed on offer. | It is asked about. To leave it out would never pay a non-member who uses the same number. |
+| After a restore, a bill that only a lost book had got a figure. | An unlisted bill gets none until `confirm --all`. |
+| After a new key, `withdraw --undo --all` brought back the bills of payment runs. | They need their numbers. A thief's false marks of that kind cost as many answers. |
+| A non-member was paid and then joined. Its bill was offered, and paid again. | A new bill waits if a remembered transfer has its number, and its amount or its supplier's name. |
+| Our first fix lowered an e-invoice's figure by its note, beside the list of taken credits. So a list or a proposal took that note again. | The note is a credit like any other, and plain `pay` takes none off. |
+| A run took a credit again that a table for plain `pay` had been net of. | That stops the account's credits too. |
+| `Bill 71` and then `Bills 71, 72` were not alike. | Within 20 days any shared number counts, however short. |
+
+A script wrote 99 files from a proposal and the four national formats, in other encodings, line ends and scripts. None was misread.

@@ -50,6 +50,6 @@ scene("a proposal's payees are asked about, and its amounts are lowered by the s
   await page.see("Tick those that are to be paid all the same");
   await press(page, "#run-repeats input");
   await press(page, "#run-button");
-  await page.see("since another payment run may have it");
+  await page.see("since it may pay a debt twice");
   assert.deepEqual((await page.downloaded(() => press(page, "#run-outcome button"))).match(/[\d.]+(?=<\/InstdAmt)/g), ["900.00", "5.00"]);
 });

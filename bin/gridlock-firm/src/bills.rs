@@ -101,7 +101,7 @@ pub fn remedy(why: NoFigure) -> String {
             format!("If the bank has refused that file, run `pay --cancel {run}`. If more is open, `confirm` it by its number")
         }
         NoFigure::PaidBefore | NoFigure::Withdrawn => "If it is open and undisputed, `confirm` it by its number".into(),
-        NoFigure::MissingMarks => "Check your bank account and your partners' notices, and `confirm` it by its number".into(),
+        NoFigure::MissingMarks => "Check your bank account and your partners' notices, and `confirm` it by its number. If you have not sent it, run `confirm --all`".into(),
         NoFigure::Collected => "If that has failed, `pay` it by its number".into(),
         NoFigure::CreditTaken => "Book the earlier payments, send your open invoices and make the proposal anew, or `pay` it by its number".into(),
         NoFigure::TooLate => "The next payment run can take it".into(),

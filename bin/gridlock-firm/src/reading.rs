@@ -235,7 +235,7 @@ fn evidence(it: &gridlock_bookkeeping::Evidence, file: Digest) -> Evidence {
         numbers: tags(&it.numbers),
         words: tags(&it.quotes),
         cents: it.cents,
-        is_exact: it.is_exact,
+        credit_note: it.credit_note.as_ref().map(|it| ReferenceTag::of(it).0),
         entry_cents: it.entry_cents,
         text: it.text.clone(),
         day: it.date.map(day_of),

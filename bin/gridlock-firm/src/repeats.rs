@@ -27,6 +27,7 @@ pub fn other_transfers(proposal: &Proposal, again: Option<&str>) -> Result<Vec<O
     let other = |(place, it): (usize, &Transfer)| OtherTransfer {
         place,
         likeness: Likeness::new(&it.payee_keys, it.cents, &it.text, &it.numbers),
+        names_a_bill: it.names_a_bill,
         is_meant_again: again == Some("all") || places.contains(&place),
     };
     Ok((1..).zip(&proposal.transfers).filter(|it| it.1.purpose == Purpose::Other).map(other).collect())
@@ -37,6 +38,7 @@ pub fn ask(proposal: &Proposal, others: &[OtherTransfer], repeats: Vec<Option<Re
     let describe = |(other, repeat): (&OtherTransfer, Option<Repeat>)| {
         let why = match repeat? {
             Repeat::Like(day) => format!("is like one in a payment run of {}", date_of(day)),
+            Repeat::NamesABill => "names a bill in your book, which would stay on offer".to_owned(),
             Repeat::Unknown(day) => {
                 format!("may be in a payment run up to {}, which your book does not have whole", date_of(day))
             }
@@ -53,7 +55,7 @@ pub fn ask(proposal: &Proposal, others: &[OtherTransfer], repeats: Vec<Option<Re
     }
     let named = Vec::from_iter(asked.iter().take(MOST_NAMED).filter_map(|it| it["message"].as_str()));
     let message = format!(
-        "nothing was taken out, so pay nothing: {} may have been paid already. {} Say which are to be paid all the \
+        "nothing was taken out, so pay nothing: {} may pay a debt twice. {} Say which are to be paid all the \
          same: `--again none`, `--again all`, or their numbers, as in `--again {}`",
         count(asked.len(), "transfer"),
         named.join(" "),
@@ -68,7 +70,7 @@ pub fn keep_only(proposal: &mut Proposal, places: &BTreeSet<usize>) -> Vec<Value
     for (place, transfer) in (1..).zip(&mut proposal.transfers) {
         if transfer.purpose == Purpose::Other && !places.contains(&place) {
             transfer.purpose = Purpose::Repeated;
-            let message = format!("Left out: {}, since another payment run may have it.", name(transfer));
+            let message = format!("Left out: {}, since it may pay a debt twice.", name(transfer));
             left_out.push(json!({"line": transfer.line, "code": "repeated_transfer", "message": message}));
         }
     }

@@ -24,8 +24,8 @@ pub struct Evidence {
     pub quotes: Vec<String>,
     /// Unless it is in another currency, or may be for other invoices than it names.
     pub cents: Option<u64>,
-    /// It is a credit note of which nothing has been paid out, so it lowers what is owed by just that much.
-    pub is_exact: bool,
+    /// Its own number, normalised, if it is a credit note of which nothing has been paid out.
+    pub credit_note: Option<String>,
     /// The amount of a bank entry, even then.
     pub entry_cents: Option<u64>,
     /// All that a bank entry says of what it is for, but for the references of known invoices.
@@ -71,7 +71,7 @@ impl Evidence {
             numbers,
             quotes,
             cents,
-            is_exact: false,
+            credit_note: None,
             entry_cents,
             text,
             date,

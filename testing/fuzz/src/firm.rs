@@ -176,7 +176,7 @@ fn changes() -> Vec<Change> {
         numbers: vec![key.number],
         words: vec![1],
         cents: Some(5),
-        is_exact: true,
+        credit_note: Some(1),
         entry_cents: Some(5),
         text: "Invoices 1 and 2027/8".into(),
         day: Some(Day(20_000)),

@@ -32,6 +32,7 @@ mod options;
 mod outages;
 mod page;
 mod paying;
+mod paying_once;
 mod payment_runs;
 mod payments;
 mod queue;

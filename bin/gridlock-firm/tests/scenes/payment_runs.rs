@@ -22,7 +22,7 @@ fn texts<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
 }
 
 /// The amounts in `run.xml`, whose counts and sums must be right.
-fn transfers(a: &Desk) -> String {
+pub fn transfers(a: &Desk) -> String {
     let xml = a.read("run.xml");
     let cents = |text: &&str| text.replace('.', "").parse::<u64>().unwrap();
     for part in xml.split("<PmtInf>").skip(1).chain([&*xml]) {
@@ -34,7 +34,7 @@ fn transfers(a: &Desk) -> String {
 }
 
 /// Each bill of `run.csv` with its euros.
-fn lines(a: &Desk) -> String {
+pub fn lines(a: &Desk) -> String {
     let line = |row: &str| {
         let cells = Vec::from_iter(row.split(',').map(|it| it.trim_matches('"')));
         format!("{}={}", cells[3], cells[5].replace(".00", ""))
@@ -42,19 +42,19 @@ fn lines(a: &Desk) -> String {
     Vec::from_iter(a.read("run.csv").lines().skip(1).map(line)).join(" ")
 }
 
-fn left_out(report: &Value) -> String {
+pub fn left_out(report: &Value) -> String {
     let each = report["left_out"].as_array().unwrap().iter();
     let each =
         each.map(|it| format!("{}:{}", it["number"].as_str().unwrap_or(""), it["code"].as_str().unwrap()));
     Vec::from_iter(each).join(" ")
 }
 
-fn due_by(a: &Desk, days: i32) -> String {
+pub fn due_by(a: &Desk, days: i32) -> String {
     format!("pay --due-by {} --out run.csv", a.date(days))
 }
 
 /// Bills of B's that are due in so many days, and ask for payment by these means.
-fn issue(a: &Desk, rows: &str, days: i32, means: &str) {
+pub fn issue(a: &Desk, rows: &str, days: i32, means: &str) {
     a.issue(rows);
     for row in rows::parse(rows) {
         let file = format!("inbox/{}.xml", row.number);
@@ -68,7 +68,7 @@ fn to(account: &str) -> String {
 }
 
 /// A pain.001.001.03 with a payment for each of these transfers: payee, amount and remittance.
-fn propose(a: &Desk, id: &str, transfers: &[(&str, &str, &str)]) {
+pub fn propose(a: &Desk, id: &str, transfers: &[(&str, &str, &str)]) {
     let payment = |(payee, euros, text): &(&str, &str, &str)| {
         let text = if text.starts_with('<') { text.to_string() } else { format!("<Ustrd>{text}</Ustrd>") };
         format!(
@@ -85,17 +85,17 @@ fn propose(a: &Desk, id: &str, transfers: &[(&str, &str, &str)]) {
 }
 
 /// A structured remittance, whose amount has this name.
-fn document(kind: &str, number: &str, name: &str, euros: &str) -> String {
+pub fn document(kind: &str, number: &str, name: &str, euros: &str) -> String {
     format!(
         "<Strd><RfrdDocInf><Tp><CdOrPrtry><Cd>{kind}</Cd></CdOrPrtry></Tp><Nb>{number}</Nb></RfrdDocInf>\
          <RfrdDocAmt><{name} Ccy='EUR'>{euros}</{name}></RfrdDocAmt></Strd>"
     )
 }
 
-const BY_PROPOSAL: &str = "pay proposal.xml --out run.xml --booked-through 0";
+pub const BY_PROPOSAL: &str = "pay proposal.xml --out run.xml --booked-through 0";
 
 /// Run 1 has set off 400 of the bill RE1, and all of RE2.
-fn after_a_setoff() -> Desk {
+pub fn after_a_setoff() -> Desk {
     let a = Desk::new().with_a_sale();
     a.run("contact Bravo B");
     a.run("contact Landlord --not-a-member");
@@ -359,192 +359,6 @@ fn a_credit_is_taken_off_once() {
     assert_eq!(lines(&a), "3=500");
 }
 
-/// A proposal has paid RE1 less the credit G1, and the ledger has not booked that. Gives the report and the remittance.
-fn after_a_proposal_with_a_credit() -> (Desk, Value, String) {
-    let a = Desk::new();
-    a.run("contact Bravo B");
-    a.send("RE1=1000 RE2=70 G1=-25");
-    let text = document("CINV", "RE1", "RmtdAmt", "1000.00") + &document("CREN", "G1", "CdtNoteAmt", "25.00");
-    propose(&a, "M1", &[("Bravo", "975.00", &text)]);
-    let report = a.run(BY_PROPOSAL);
-    (a, report, text)
-}
-
-#[test]
-fn the_report_has_what_the_file_pays_after_a_proposals_credit() {
-    let (a, report, _) = after_a_proposal_with_a_credit();
-    assert_eq!(transfers(&a), "975");
-    let bill = &report["bills"][0];
-    assert_eq!([&report["pay_cents"], &bill["pay_cents"], &bill["credit_cents"]], [97_500, 97_500, 2500]);
-}
-
-#[test]
-fn a_changed_proposal_does_not_take_that_credit_again() {
-    let (a, _, text) = after_a_proposal_with_a_credit();
-    assert_eq!(a.run(BY_PROPOSAL)["is_repeated"], true);
-    propose(&a, "M2", &[("Bravo", "1045.00", &(text + &document("CINV", "RE2", "RmtdAmt", "70.00")))]);
-    assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE1:in_payment_run RE2:credit_taken");
-    assert_eq!(transfers(&a), "975");
-}
-
-#[test]
-fn nor_does_a_run_by_the_day() {
-    let (a, ..) = after_a_proposal_with_a_credit();
-    a.run(&due_by(&a, 0));
-    assert_eq!(lines(&a), "RE2=70");
-}
-
-/// The bill 41 of 1,000 has had a setoff of 100, and then a credit note of 200.
-fn with_a_credited_einvoice() -> Desk {
-    let a = Desk::new().with_a_sale();
-    issue(&a, "41=1000 42=50", 20, "");
-    a.run("send inbox");
-    a.night("41=100");
-    a.credit("G1=200", Some("41"));
-    a.run("send inbox");
-    assert_eq!(a.offer(), "42=50");
-    a
-}
-
-#[test]
-fn an_einvoice_is_paid_less_its_credit_note() {
-    let a = with_a_credited_einvoice();
-    a.run("send inbox");
-    a.another("laptop").run(&due_by(&a, 20));
-    assert_eq!(lines(&a), "41=700 42=50");
-    a.run("send inbox");
-    assert_eq!(a.run(&due_by(&a, 20))["is_repeated"], true);
-    a.credit("G2=10", Some("41"));
-    a.run("send inbox");
-    assert_eq!(a.error_of(&due_by(&a, 20)), "payment_run_outdated");
-}
-
-#[test]
-fn but_not_if_anything_else_may_have_lowered_it() {
-    let changes: [fn(&Desk); 4] = [
-        |a| a.credit("G2=10", Some("41")),
-        |a| a.credit("G2=10", None),
-        |a| a.correct("K1=800", Some("41")),
-        |a| a.discard("41"),
-    ];
-    for change in changes {
-        let a = with_a_credited_einvoice();
-        change(&a);
-        a.run("send inbox");
-        issue(&a, "41=1000", 20, "");
-        a.run("send inbox");
-        a.attempt(&due_by(&a, 20));
-        assert!(!a.path("run.csv").exists() || !lines(&a).contains("41="));
-    }
-}
-
-/// Proposes to pay so many euros of a bill less so many of the credit G1, and gives what is left out.
-fn net_of_g1(a: &Desk, number: &str, euros: u64, credit: u64) -> String {
-    let text = document("CINV", number, "RmtdAmt", &format!("{euros}.00"))
-        + &document("CREN", "G1", "CdtNoteAmt", &format!("{credit}.00"));
-    propose(a, number, &[("Bravo", &format!("{}.00", euros - credit), &text)]);
-    left_out(&a.attempt(BY_PROPOSAL)[0])
-}
-
-#[test]
-fn nor_does_a_proposal_with_other_bills() {
-    let (a, ..) = after_a_proposal_with_a_credit();
-    let laptop = a.another("laptop");
-    laptop.run("contact Bravo B");
-    assert_eq!(net_of_g1(&laptop, "RE2", 70, 25), "RE2:credit_taken");
-    propose(&a, "M3", &[("Bravo", "45.00", "RE2 less G1")]);
-    assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE2:credit_taken");
-    a.send("RE2=70");
-    assert_eq!(a.offer(), "RE2=70");
-    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["RE2:credit_taken", "975"]);
-    a.run("pay --cancel 1");
-    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["", "45"]);
-}
-
-#[test]
-fn nor_does_a_proposal_after_a_run_by_the_day_or_by_a_table() {
-    for table in [None, Some("RE1=975"), Some("RE1=955")] {
-        let a = Desk::new();
-        a.run("contact Bravo B");
-        a.send(&format!("RE1=1000 RE2=70@{} G1=-25", a.date(1)));
-        table.inspect(|rows| a.export("to-pay.csv", rows));
-        a.run(&table.map_or(due_by(&a, 0), |_| "pay to-pay.csv --out run.csv".into()));
-        assert_eq!(net_of_g1(&a, "RE2", 70, 25), "RE2:credit_taken", "{table:?}");
-    }
-}
-
-#[test]
-fn what_a_run_leaves_of_a_credit_can_be_taken_by_the_next() {
-    let a = Desk::new().with_a_sale();
-    a.run("contact Bravo B");
-    a.send("RE1=500 RE2=70 RE3=80 RE4=90 G1=-25");
-    a.night("RE1=500");
-    assert_eq!(net_of_g1(&a, "RE1", 500, 25), "RE1:set_off");
-    assert_eq!([net_of_g1(&a, "RE2", 70, 10), transfers(&a)], ["", "60"]);
-    assert_eq!(net_of_g1(&a, "RE3", 80, 16), "RE3:credit_taken");
-    assert_eq!([net_of_g1(&a, "RE3", 80, 15), transfers(&a)], ["", "65"]);
-    assert_eq!(net_of_g1(&a, "RE4", 90, 1), "RE4:credit_taken");
-}
-
-#[test]
-fn a_transfer_to_a_non_member_is_in_no_second_run_unless_the_firm_says_so() {
-    let a = after_a_setoff();
-    let laptop = a.another("laptop");
-    laptop.run("contact Bravo B");
-    laptop.run("contact Landlord --not-a-member");
-    let [rent, repair] = [("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Bill 7001")];
-    propose(&a, "M1", &[rent, repair]);
-    assert_eq!((a.run(BY_PROPOSAL)["payment_run"].as_u64(), &*transfers(&a)), (Some(1), "900 40"));
-
-    propose(&a, "M2", &[("Bravo", "70.00", "RE3"), rent, repair, ("Landlord", "5.00", "Bill 7002")]);
-    let asked = laptop.attempt(BY_PROPOSAL).pop().unwrap();
-    let numbers = asked["repeated_transfers"].as_array().unwrap().iter().map(|it| &it["number"]);
-    assert_eq!(Vec::from_iter(numbers), [2, 3]);
-    assert_eq!((&asked["error"]["code"], a.offered("RE3")), (&"repeated_transfer".into(), 70));
-    assert_eq!(laptop.error_of(&format!("{BY_PROPOSAL} --again 5")), "usage");
-    for (desk, answer) in [(&laptop, "--again 2"), (&a, ""), (&a, "--again all"), (&a, "--again none")] {
-        let report = desk.run(&format!("{BY_PROPOSAL} {answer}"));
-        assert_eq!([transfers(&a), left_out(&report)], ["70 900 5", ":repeated_transfer"], "{answer}");
-    }
-
-    propose(&a, "M3", &[repair]);
-    assert_eq!(a.error_of(&format!("{BY_PROPOSAL} --again none")), "nothing_to_pay");
-    a.run("pay --cancel 1");
-    a.run(BY_PROPOSAL);
-    assert_eq!(transfers(&a), "40");
-}
-
-#[test]
-fn a_month_later_only_its_numbers_make_such_a_transfer_a_repeat() {
-    let a = after_a_setoff();
-    propose(&a, "M1", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7001")]);
-    a.run(BY_PROPOSAL);
-    a.quiet_nights(28);
-    propose(&a, "M2", &[("Landlord", "45.00", "Customer 5500, bills 7001, 7002")]);
-    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
-    propose(&a, "M3", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7002")]);
-    a.run(BY_PROPOSAL);
-    assert_eq!(transfers(&a), "900 40");
-}
-
-#[test]
-fn transfers_for_which_the_book_has_no_room_are_asked_about_and_push_nothing_out() {
-    let a = Desk::new();
-    a.write("open.csv", "side,counterparty,name,number,amount\npayable,B,Old Mill,RE1,70.00\n");
-    a.run("send open.csv");
-    a.run("contact Landlord --not-a-member");
-    let bills = Vec::from_iter((10_000..14_000).map(|it| [format!("{it}.00"), format!("Bill {it}")]));
-    let all = Vec::from_iter(bills.iter().map(|[euros, text]| ("Landlord", &**euros, &**text)));
-    propose(&a, "M1", &all);
-    for _ in 0..2 {
-        assert_eq!(a.run(BY_PROPOSAL)["transfers"], 4000);
-    }
-    propose(&a, "M2", &[all[0], ("Old Mill", "70.00", "RE1")]);
-    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
-    a.run(&format!("{BY_PROPOSAL} --again none"));
-    assert_eq!(transfers(&a), "70");
-}
-
 #[test]
 fn a_run_by_the_day_pays_nothing_by_an_export_of_over_thirty_days() {
     let a = Desk::new();
@@ -627,68 +441,6 @@ fn a_batch_entry_of_a_run_brings_none_of_its_bills_back() {
         a.run(&due_by(&a, 25));
         assert_eq!(lines(&a), "RE43=650");
     }
-}
-
-#[test]
-fn a_run_outlasts_a_restoration_from_before_it() {
-    let a = after_a_setoff();
-    let backup = a.cooperative.back_up();
-    a.night("RE1=100");
-    let line = due_by(&a, 0);
-    a.run(&line);
-    a.cooperative.restore_from(&backup);
-    assert_eq!(a.run(&line)["is_repeated"], true);
-    assert_eq!(lines(&a), "RE1=500 RE3=70 RE4=300");
-    assert_eq!([a.error_of(&due_by(&a, 1)), a.offer()], ["nothing_to_pay", ""]);
-}
-
-#[test]
-fn and_one_after_which_the_folder_starts_afresh() {
-    let a = after_a_setoff();
-    propose(&a, "M1", &[("Bravo", "70.00", "RE3"), ("Landlord", "900.00", "Rent")]);
-    a.run(BY_PROPOSAL);
-    a.recovered("laptop").run("send");
-    a.night("");
-    let backup = a.cooperative.back_up();
-    a.run("status");
-    a.cooperative.restore_from(&backup);
-    assert_eq!(a.run("send")["is_a_fresh_start"], true);
-    a.send_booked(1, "RE1=600 RE3=70 RE4=300");
-    a.run("confirm --all");
-    let by_hand = a.attempt("pay --counterparty B --number RE3 --open 70 --booked-through 1");
-    assert_eq!(by_hand[0]["bills"][0]["code"], "in_payment_run");
-    assert_eq!(a.run(&due_by(&a, 0))["payment_run"], 101);
-    assert_eq!(lines(&a), "RE1=600 RE4=300");
-    assert_eq!(a.run("pay --cancel 1")["count"], 1);
-}
-
-#[test]
-fn no_number_is_given_to_a_second_run_after_a_new_key() {
-    let a = Desk::new();
-    a.send(&format!("1=10 2=20@{}", a.date(1)));
-    a.run(&due_by(&a, 0));
-    a.replace_key();
-    a.run("recover");
-    a.send(&format!("2=20@{}", a.date(1)));
-    assert_eq!(a.run(&due_by(&a, 1))["payment_run"], 2);
-}
-
-#[test]
-fn a_restoration_does_not_undo_the_run_of_a_computer_that_was_never_seen() {
-    let a = after_a_setoff();
-    let backup = a.cooperative.back_up();
-    let laptop = a.recovered("laptop");
-    laptop.run("contact Landlord --not-a-member");
-    laptop.run(&due_by(&a, 0));
-    propose(&a, "M1", &[("Landlord", "900.00", "Rent")]);
-    laptop.run(BY_PROPOSAL);
-    a.cooperative.restore_from(&backup);
-    a.run("send");
-    a.send_booked(1, "RE1=600 RE3=70 RE4=300");
-    assert_eq!([a.offer(), a.error_of(&due_by(&a, 0))], ["", "nothing_to_pay"]);
-    let by_hand = a.attempt("pay --counterparty B --number RE3 --open 70 --booked-through 1");
-    assert_eq!(by_hand[0]["bills"][0]["code"], "missing_marks");
-    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
 }
 
 #[test]

@@ -213,3 +213,14 @@ fn whichever_command_has_fetched_a_lost_run_it_can_be_given_notice_of() {
         a.run("notice --counterparty B --run 2 --out notice.txt");
     }
 }
+
+#[test]
+fn an_invoice_that_is_wholly_set_off_waits_for_nothing() {
+    let (a, backup) = backed_up();
+    a.night("1=9 >3=9");
+    a.run("status");
+    a.cooperative.restore_from(&backup);
+    assert_eq!(held_back(&a.run("send")), ["2"]);
+    assert!(held_back(&a.run("confirm --all")).is_empty());
+    assert_eq!(a.run("pay --counterparty B --number 1")["pay_cents"], 0);
+}

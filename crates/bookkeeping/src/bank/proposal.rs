@@ -10,7 +10,7 @@ use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use roxmltree::Node;
 
 use super::camt::texts;
-use super::purpose::{Mentions, NO_INVOICE_CODES, numbers_in};
+use super::purpose::{Mentions, NO_INVOICE_CODES, document_numbers};
 use crate::partners::Partners;
 use crate::record::{Clues, Identity, identity};
 use crate::settings::key;
@@ -43,6 +43,8 @@ pub struct Transfer {
     pub purpose: Purpose,
     /// The credits that it takes off its bills.
     pub credits: Vec<ProposedBill>,
+    /// Its text has the number of a bill in the book, whoever its payee is.
+    pub names_a_bill: bool,
     /// Its payee's names and account, normalised.
     pub payee_keys: Vec<String>,
     /// All that it tells its payee, normalised.
@@ -230,9 +232,10 @@ impl<'a> Reader<'a> {
             cents,
             purpose,
             credits,
+            names_a_bill: named().next().is_some(),
             payee_keys: names.iter().map(|it| key(it)).filter(|it| !it.is_empty()).collect(),
             text: key(&texts.concat()),
-            numbers: texts.iter().flat_map(|it| numbers_in(it)).collect(),
+            numbers: texts.iter().flat_map(|it| document_numbers(it)).collect(),
         })
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use gridlock_book::normalise_number;
 
+use crate::date::dates_in;
 use crate::partners::Partners;
 use crate::record::Identity;
 use crate::settings::key;
@@ -50,16 +51,25 @@ impl<'a> Mentions<'a> {
                     found.firms.extend(partners.named(stretch).chain(partners.with_account(stretch)));
                 }
             });
-            found.words.extend(numbers_in(text));
+            let words = text.split([' ', ',', ';', '\n']).filter(|it| it.contains(char::is_numeric));
+            found.words.extend(words.filter(|it| is_telling(it)).map(normalise_number));
         }
         found
     }
 }
 
-/// Each word that may be the number of an invoice, normalised.
-pub(super) fn numbers_in(text: &str) -> impl Iterator<Item = String> {
-    let words = text.split([' ', ',', ';', '\n']).filter(|it| it.contains(char::is_numeric));
-    words.filter(|it| is_telling(it)).map(normalise_number)
+/// Each word that may be the number of a document, however short, normalised. `7001/7002` may be two.
+pub(super) fn document_numbers(text: &str) -> impl Iterator<Item = String> {
+    let words = text.split(|it: char| it.is_whitespace() || ",;+&".contains(it));
+    let words = words.filter(|it| !may_be_a_month(it) && dates_in(it).next().is_none()).flat_map(|word| {
+        let parts = Vec::from_iter(word.split('/'));
+        if parts.iter().all(|it| it.len() == parts[0].len() && !may_be_a_month(it)) {
+            parts
+        } else {
+            vec![word]
+        }
+    });
+    words.filter(|it| it.contains(char::is_numeric)).map(normalise_number)
 }
 
 /// A reference that a known invoice asks for is that one's, even if later invoices ask for it too.
@@ -74,13 +84,17 @@ pub(super) fn without_known_references(text: &str, partners: &Partners) -> Strin
 }
 
 fn is_telling(stretch: &str) -> bool {
+    key(stretch).len() >= TELLING_LENGTH && !may_be_a_month(stretch)
+}
+
+/// Or a year.
+fn may_be_a_month(stretch: &str) -> bool {
     let is_year = |it: &str| it.len() == 4 && it.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
     let is_month = |it: &str| it.len() <= 2 && it.parse().is_ok_and(|month: u8| (1..=12).contains(&month));
-    let may_be_a_month = match stretch.split_once(['-', '/', '.', ' ']) {
+    match stretch.split_once(['-', '/', '.', ' ']) {
         Some((first, second)) => (is_year(first) && is_month(second)) || (is_month(first) && is_year(second)),
         None => is_year(stretch),
-    };
-    key(stretch).len() >= TELLING_LENGTH && !may_be_a_month
+    }
 }
 
 /// Gives each run of the text's words and groups of digits. None ends within a number, as `11` in `9.11.26` would.

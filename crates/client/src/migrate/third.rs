@@ -451,7 +451,7 @@ impl From<Files> for rules::Files {
                 numbers: Vec::new(),
                 words: Vec::new(),
                 cents: None,
-                is_exact: false,
+                credit_note: None,
                 entry_cents: None,
                 text: String::new(),
                 day: None,

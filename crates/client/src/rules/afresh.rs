@@ -41,7 +41,7 @@ impl Sheet {
     }
 
     /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day or a payment
-    /// becomes a withdrawal, and a person can undo it all.
+    /// becomes a withdrawal, and a person can undo it all: a payment only by its number.
     pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {
         self.choices = self.choices.at_least_as_strict_as(other.choices);
         self.due_within_days = self.due_within_days.into_iter().chain(other.due_within_days).min();
@@ -55,6 +55,9 @@ impl Sheet {
                 let row = self.row(key);
                 row.is_withdrawn = true;
                 row.seen = today;
+                if theirs.paid.is_some() || theirs.doubts.contains(&Doubt::WentThroughPay) {
+                    row.doubt(Doubt::WentThroughPay);
+                }
             }
             let closed = theirs.closed.map(|it| match it {
                 Closed::Credited { .. } => Closed::Credited { is_whole: false },
@@ -77,9 +80,13 @@ impl Sheet {
         self.marks_lost_on = self.marks_lost_on.max(other.marks_lost_on.min(Some(today)));
         self.marks_lost_on = self.marks_lost_on.max(other.paid_lost_on.min(Some(today)));
         self.barred.add_all(&other.barred);
-        self.barred.add_all(&other.barred_as_paid);
-        self.barred.add_all(&other.settled.to_barred());
+        self.barred_as_paid.add_all(&other.barred_as_paid);
+        self.barred_as_paid.add_all(&other.settled.to_barred());
         for (&key, row) in &mut self.rows {
+            if self.barred_as_paid.remove(key) {
+                row.is_withdrawn = true;
+                row.doubt(Doubt::WentThroughPay);
+            }
             row.is_withdrawn |= self.barred.remove(key);
         }
         self.payment_runs_made = self.payment_runs_made.max(other.payment_runs_made.min(MOST_RUNS_BELIEVED));
@@ -113,7 +120,9 @@ impl Sheet {
     /// For a fresh start beside a sheet of the firm's own that may be out of date. What that has paid stays paid.
     pub(crate) fn keep_payments_of(&mut self, own: &Self) {
         for (&key, theirs) in own.rows.iter().filter(|(_, row)| row.paid.is_some()) {
-            self.row(key).paid = theirs.paid;
+            let row = self.row(key);
+            row.paid = theirs.paid;
+            row.doubts.retain(|it| *it != Doubt::WentThroughPay || theirs.doubts.contains(it));
         }
         self.payment_runs.clone_from(&own.payment_runs);
         self.payment_runs_made = self.payment_runs_made.max(own.payment_runs_made);

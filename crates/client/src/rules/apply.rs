@@ -165,7 +165,8 @@ impl Sheet {
         self.remember_what_recurs();
         let twins = Twins::of(self, &files, facts);
         let may_be_renamed = self.may_be_renamed(&files);
-        let may_be_paid = self.may_have_lost_their_bars(&files);
+        let may_be_paid =
+            [self.may_have_lost_their_bars(&files), self.may_be_paid_by_other_transfers(&files)].concat();
         let listed = lists::read(self, &mut files, &unread, facts);
         let arrived = einvoices::read(self, &files, &listed, facts);
         evidence::read(self, &files, &listed, &arrived, facts);

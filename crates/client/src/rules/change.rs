@@ -237,8 +237,8 @@ pub struct Evidence {
     pub words: Vec<u64>,
     /// By how much. If that is not known, it does not fit.
     pub cents: Option<u64>,
-    /// It is a credit note of which nothing has been paid out, so it lowers what is owed by just that much.
-    pub is_exact: bool,
+    /// Its own number, if it is a credit note of which nothing has been paid out. That lowers a debt by just its amount.
+    pub credit_note: Option<u64>,
     /// The amount of a bank entry, even if that may be for other invoices than it names.
     pub entry_cents: Option<u64>,
     /// That of a bank entry. It may quote invoices that are yet to come.

@@ -9,8 +9,8 @@ use gridlock_book::{Day, normalise_firm_id};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Closed, DOUBT_DAYS, Doubt, Evidence, EvidenceKind, Extent, Facts, Files, Key, Moment, Row, Scope, Sheet,
-    Sighting, lists::Listed, remainders,
+    Closed, Credited, DOUBT_DAYS, Doubt, Evidence, EvidenceKind, Extent, Facts, Files, Key, Moment, Row,
+    Scope, Sheet, Sighting, lists::Listed, remainders,
 };
 
 /// Of the numbers in a piece of evidence that no file has had, so many get a mark. Or one document could fill the book.
@@ -77,7 +77,7 @@ impl Files {
                 numbers: Vec::new(),
                 words: vec![key.number],
                 cents: Some(cents),
-                is_exact: false,
+                credit_note: None,
                 entry_cents: None,
                 text: String::new(),
                 day: None,
@@ -245,9 +245,11 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
         take_out(sheet, key, evidence, evidence.cents >= Some(billed), files, facts);
     }
     let only = own.first().filter(|it| own.len() == 1 && evidence.numbers == [it.number]);
-    if let Some(row) = only.filter(|_| fits && evidence.is_exact).and_then(|key| sheet.rows.get_mut(key)) {
-        row.net_cents =
+    if let Some(row) = only.filter(|_| fits).and_then(|key| sheet.rows.get_mut(key)) {
+        let net_cents =
             row.lone_einvoice().zip(evidence.cents).and_then(|(it, cents)| it.cents.checked_sub(cents));
+        row.credited =
+            evidence.credit_note.zip(net_cents).map(|(note, net_cents)| Credited { note, net_cents });
     }
     if fits { Vec::new() } else { scopes }
 }

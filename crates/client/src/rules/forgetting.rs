@@ -64,6 +64,20 @@ impl Sheet {
         self.barred.has(key) || self.barred_as_paid.has(key) || self.settled.has(key)
     }
 
+    /// The bills that first come with these files, and that a run may have paid to a firm which was no member then.
+    pub(super) fn may_be_paid_by_other_transfers(&self, files: &Files) -> Vec<Key> {
+        let may_be_paid = self.other_transfers.may_have_paid(files.given.day);
+        let bills =
+            files.invoices().filter(|it| it.side == Side::Payable && !self.other_transfers.is_empty());
+        let paid =
+            bills.map(|it| (Key::of(it), it)).filter(|(key, it)| may_be_paid(key, it.amount_cents, &it.name));
+        paid.map(|it| it.0).filter(|key| self.is_new(key)).collect()
+    }
+
+    fn is_new(&self, key: &Key) -> bool {
+        self.rows.get(key).is_none_or(|row| row.dated.is_none() && !row.is_in_files())
+    }
+
     /// The bills that first come with these files, and whose dates do not show that they are later than
     /// [`Self::paid_lost_on`], or show that they are as old as settled ones that have had no room.
     pub(super) fn may_have_lost_their_bars(&self, files: &Files) -> Vec<Key> {
@@ -74,13 +88,11 @@ impl Sheet {
             Some(day) => Some(day) > self.paid_lost_on.max(self.settled.lost_through),
             None => self.paid_lost_on.is_none(),
         };
-        let is_new =
-            |key: &Key| self.rows.get(key).is_none_or(|row| row.dated.is_none() && !row.is_in_files());
         files
             .invoices()
             .filter(|it| it.side == Side::Payable && !is_later(it))
             .map(Key::of)
-            .filter(is_new)
+            .filter(|key| self.is_new(key))
             .collect()
     }
 

@@ -209,6 +209,10 @@ impl Sheet {
             }
         }
         self.marks_lost_on.take_if(|_| *is_for_all);
+        // Nobody is asked about those of which nothing is left.
+        for (key, row) in self.rows.iter_mut().filter(|(_, row)| *is_for_all && row.lacks_marks) {
+            row.lacks_marks = row.line(key, facts).is_none_or(|it| it > 0);
+        }
         self.doubt_ended_on = [facts.now.day; 2];
         Ok(open_cents.len())
     }
@@ -238,7 +242,7 @@ impl Sheet {
         row.is_withdrawn = false;
         row.paid = None;
         row.closed = None;
-        row.net_cents = None;
+        row.credited = None;
         row.lacks_marks = false;
         row.lowest_cents = None;
         row.agreed_through = facts.published;

@@ -76,7 +76,7 @@ pub use self::{
     quoted::Quoted,
     seen::Seen,
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
-    taken_credits::{NetTransfer, TakenCredit},
+    taken_credits::{Credited, NetTransfer, TakenCredit},
 };
 pub(crate) use self::{
     cash::{cash_line, movement, net_lines},

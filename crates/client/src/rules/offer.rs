@@ -238,7 +238,7 @@ impl<'a> Reckoning<'a> {
             (Some(Closed::Credited { .. }), _) => (Reason::Credited, RunId(0)),
             (Some(_), _) => (Reason::Closed, RunId(0)),
             _ if line.missing.is_some() => (Reason::MissingStatement, line.missing.unwrap_or_default()),
-            _ if row.lacks_marks && !may_be_booked => (Reason::MissingMarks, RunId(0)),
+            _ if row.lacks_marks && left_cents > 0 && !may_be_booked => (Reason::MissingMarks, RunId(0)),
             _ if facts.at_stake.is_none() => (Reason::MissingBook, facts.published.next()),
             (_, Some(Doubt::NotItsRemainder { run, .. })) if may_be_booked => (Reason::MayBeBooked, run),
             (

@@ -4,21 +4,24 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use gridlock_book::Day;
+use gridlock_book::{Day, ReferenceTag, normalise_firm_id};
 use gridlock_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::DOUBT_DAYS;
+use super::{DOUBT_DAYS, Key};
 
-/// For so many days its payee and its amount alone make a transfer alike. Monthly ones lie further apart.
+/// For so many days its payee and its amount, or one number, make a transfer alike. Monthly ones lie further apart.
 const SAME_AMOUNT_DAYS: u16 = 20;
 
 /// Of a name, a text or a number. Two that collide only cause a question.
 type Hash = [u8; 2];
 
 fn hash(text: &str) -> Hash {
-    let [first, second, ..] = Digest::of_bytes(text.as_bytes()).0;
-    [first, second]
+    shortened(ReferenceTag::of(text).0)
+}
+
+fn shortened(tag: u64) -> Hash {
+    (tag as u16).to_le_bytes()
 }
 
 /// What a transfer is known by.
@@ -42,11 +45,12 @@ impl Likeness {
         }
     }
 
-    /// For one to the same payee. A customer's number is in all its texts, so one shared number shows nothing.
+    /// For one to the same payee. A customer's number is in all its texts, so one shared number shows little.
     fn may_repeat(&self, earlier: &Self, days_ago: u16) -> bool {
         let is_within =
             |one: &Self, other: &Self| !one.numbers.is_empty() && one.numbers.is_subset(&other.numbers);
-        (self.cents == earlier.cents && days_ago <= SAME_AMOUNT_DAYS)
+        (days_ago <= SAME_AMOUNT_DAYS
+            && (self.cents == earlier.cents || !self.numbers.is_disjoint(&earlier.numbers)))
             || (self.text.is_some() && self.text == earlier.text)
             || is_within(self, earlier)
             || is_within(earlier, self)
@@ -60,17 +64,21 @@ pub struct OtherTransfer {
     pub place: usize,
     /// See [`Likeness`].
     pub likeness: Likeness,
+    /// Its text has the number of a bill in the book.
+    pub names_a_bill: bool,
     /// The firm has said that it is to be paid, although it may be a repeat.
     pub is_meant_again: bool,
 }
 
-/// Why a transfer may have been paid already.
+/// Why a transfer may pay a debt twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Repeat {
     /// A payment run of this day has one like it.
     Like(Day),
     /// Those of payment runs up to this day are not all known.
     Unknown(Day),
+    /// Its payee may be a factor or a payment service, and the bill that it names be set off too.
+    NamesABill,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,12 +104,27 @@ impl OtherTransfers {
         let recent = self.made.iter().filter(|it| days_since(it.day) <= DOUBT_DAYS);
         let by_payee = by_payee(recent);
         let unknown = self.lost_through.filter(|&day| days_since(day) <= SAME_AMOUNT_DAYS);
-        let repeat = |OtherTransfer { likeness, .. }: &OtherTransfer| {
+        let repeat = |OtherTransfer { likeness, names_a_bill, .. }: &OtherTransfer| {
             let earlier = likeness.payee.iter().filter_map(|it| by_payee.get(it)).flatten();
             let alike = earlier.filter(|it| likeness.may_repeat(&it.likeness, days_since(it.day)));
-            alike.map(|it| it.day).max().map(Repeat::Like).or(unknown.map(Repeat::Unknown))
+            let like = alike.map(|it| it.day).max().map(Repeat::Like);
+            like.or(names_a_bill.then_some(Repeat::NamesABill)).or(unknown.map(Repeat::Unknown))
         };
         proposed.iter().map(repeat).collect()
+    }
+
+    /// Tells whether one may have paid a bill with this amount and this supplier's name, before that was a member.
+    pub(super) fn may_have_paid(&self, today: Day) -> impl Fn(&Key, u64, &str) -> bool {
+        let mut by_number = HashMap::<Hash, Vec<&Likeness>>::new();
+        for Made { likeness, .. } in
+            self.made.iter().filter(|it| today.0 <= it.day.0.saturating_add(DOUBT_DAYS))
+        {
+            likeness.numbers.iter().for_each(|&it| by_number.entry(it).or_default().push(likeness));
+        }
+        move |key, cents, name| {
+            let mut naming_it = by_number.get(&shortened(key.number)).into_iter().flatten();
+            naming_it.any(|it| it.cents == cents || it.payee.contains(&hash(&normalise_firm_id(name))))
+        }
     }
 
     /// Those that a run which is made today passes on.
@@ -124,6 +147,10 @@ impl OtherTransfers {
         };
         let choices = [Vec::from_iter(proposed), proposed.iter().filter(is_own).collect(), Vec::new()];
         choices.into_iter().find(|it| digest(it) == kept)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.made.is_empty()
     }
 
     pub(super) fn note(&mut self, run: u32, passing: &[&OtherTransfer], today: Day) {

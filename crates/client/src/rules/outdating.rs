@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::{Closed, Doubt, Facts, Key, Row, Sheet};
+use super::{Closed, Credited, Doubt, Facts, Key, Row, Sheet};
 
 /// What the files say of one bill.
 #[derive(Default)]
 struct Standing {
     /// Its line less its own credit, if they have either.
     cents: Option<i128>,
-    /// With its [net amount](Row::net_cents), which any further evidence ends.
-    closed: Option<(Closed, Option<u64>)>,
+    /// With its [credit note](Row::credited), which any further evidence ends.
+    closed: Option<(Closed, Option<Credited>)>,
     doubts: BTreeSet<Doubt>,
 }
 
@@ -44,14 +44,14 @@ impl Sheet {
     fn standings(&self, facts: &Facts) -> HashMap<Key, Standing> {
         let standing = |(key, row): (&Key, &Row)| {
             row.paid?.figure.filter(|it| it.cents > 0)?;
-            let line = row.net_line(key, facts).filter(|_| row.is_in_files());
+            let line = row.line(key, facts).filter(|_| row.is_in_files());
             let credit = self.credits.get(key).map(|&cents| -i128::from(cents));
             let cents = line.into_iter().chain(credit).reduce(|line, credit| line + credit);
             Some((
                 *key,
                 Standing {
                     cents,
-                    closed: row.closed.map(|it| (it, row.net_cents)),
+                    closed: row.closed.map(|it| (it, row.credited)),
                     doubts: row.doubts.clone(),
                 },
             ))

@@ -260,9 +260,15 @@ impl Sheet {
         paying.bills.iter().zip(self.figures(paying, facts)).map(left).collect()
     }
 
+    /// A lost book may have had a bill that is not listed here.
+    pub(super) fn may_lack_marks(&self, key: &Key) -> bool {
+        let listed = self.rows.get(key).filter(|row| row.is_in_files());
+        listed.map_or(self.marks_lost_on.is_some(), |row| row.lacks_marks)
+    }
+
     /// The facts must reach back to [`Paying::booked`], or else to the first run.
     pub(super) fn figures(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
-        let reckoning = Reckoning::new(self, facts, paying.booked);
+        let reckoning = Reckoning::new(self, facts, paying);
         paying.bills.iter().map(|&bill| reckoning.figure(bill)).collect()
     }
 }
@@ -274,6 +280,8 @@ struct Reckoning<'a> {
     sheet: &'a Sheet,
     facts: &'a Facts,
     booked: Option<RunId>,
+    /// Only a run takes credits off.
+    is_for_a_run: bool,
     has_a_ledger: bool,
     by_account: HashMap<Key, LastRuns>,
     /// Of those, the ones whose setoffs no plain row of their own bears.
@@ -286,22 +294,15 @@ impl Row {
     /// Whether the files have it as open, and nothing speaks against them.
     pub(super) fn is_plain(&self) -> bool {
         self.is_in_files()
-            && (self.closed.is_none() || (self.net_cents.is_some() && self.exported.is_none()))
+            && (self.closed.is_none() || self.credit_note().is_some())
             && self.doubts.is_empty()
             && !self.lacks_marks
             && !self.has_risen()
     }
-
-    /// Its line, after the credit note that it may have had.
-    pub(super) fn net_line(&self, key: &Key, facts: &Facts) -> Option<i128> {
-        let credited =
-            self.lone_einvoice().zip(self.net_cents).map_or(0, |(it, net)| it.cents.saturating_sub(net));
-        Some(self.line(key, facts)? - i128::from(credited))
-    }
 }
 
 impl<'a> Reckoning<'a> {
-    fn new(sheet: &'a Sheet, facts: &'a Facts, booked: Option<RunId>) -> Self {
+    fn new(sheet: &'a Sheet, facts: &'a Facts, paying: &Paying) -> Self {
         let set_off =
             facts.setoffs.iter().filter_map(|(&key, setoffs)| Some((Reverse(setoffs.last()?.run), key)));
         let at_stake = facts.at_stake.iter().flatten().filter(|(_, cents)| **cents > 0);
@@ -312,7 +313,8 @@ impl<'a> Reckoning<'a> {
         let mut this = Self {
             sheet,
             facts,
-            booked,
+            booked: paying.booked,
+            is_for_a_run: paying.request.is_some(),
             has_a_ledger: sheet.has_a_ledger(),
             by_account: HashMap::new(),
             strays_by_account: HashMap::new(),
@@ -347,7 +349,7 @@ impl<'a> Reckoning<'a> {
             return Err(NoFigure::WaitsForRun(facts.published.next()));
         }
         let row = sheet.rows.get(&key).filter(|row| row.is_in_files());
-        if row.is_some_and(|row| row.lacks_marks) {
+        if sheet.may_lack_marks(&key) {
             return Err(NoFigure::MissingMarks);
         }
         let paid = sheet.rows.get(&key).and_then(|row| row.paid);
@@ -379,7 +381,10 @@ impl<'a> Reckoning<'a> {
 
     fn by_the_files(&self, key: Key, row: &Row) -> Result<u64, NoFigure> {
         let Self { sheet, facts, booked, .. } = *self;
-        let line = row.net_line(&key, facts).filter(|_| row.is_plain()).ok_or(NoFigure::NeedsAmount)?;
+        let line = row
+            .line(&key, facts)
+            .filter(|_| row.is_plain() && (self.is_for_a_run || row.closed.is_none()))
+            .ok_or(NoFigure::NeedsAmount)?;
         let basis = row.exported.map_or(sheet.basis_of(key.side), |it| it.basis);
         let missing =
             if row.exported.is_some() { facts.missing_after(basis) } else { row.unknown_run(facts) };

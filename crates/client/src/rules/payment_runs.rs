@@ -115,15 +115,22 @@ impl Sheet {
             bills: 0,
             others_digest,
         };
-        let mut credits = self.credits_to_take_off(day);
+        let mut credits = self.credits_to_take_off(facts);
         for (bill, cents) in paying.bills.iter().zip(figures) {
             let Ok(cents) = cents else { continue };
             // An amount that the firm gives has its credits already.
-            let credit = credits.get_mut(&bill.key.account()).filter(|_| bill.cents.is_none());
-            let credit_cents = credit.as_deref().map_or(0, |&it| it.min(cents));
-            credit.into_iter().for_each(|it| *it -= credit_cents);
+            let credit_cents = match bill.cents {
+                Some(_) => 0,
+                None => {
+                    let own = self.rows[&bill.key].credit_note().map_or(0, |(_, it)| it.min(cents));
+                    let pool = credits.entry(bill.key.account()).or_default();
+                    let pooled = (cents - own).min(*pool);
+                    *pool -= pooled;
+                    own + pooled
+                }
+            };
             let row = self.row(bill.key);
-            let line = row.net_line(&bill.key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
+            let line = row.line(&bill.key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
             let Some(paid) = &mut row.paid else { continue };
             paid.figure = Some(Figure { cents, open_cents: bill.cents, booked: paying.booked });
             if cents > 0 {
@@ -181,9 +188,11 @@ impl Sheet {
     /// Nobody looks at each line of a run's file. So it takes no bill that may be paid, disputed or in doubt.
     fn why_each_is_in_no_run(&self, paying: &Paying, facts: &Facts) -> Vec<Option<NoFigure>> {
         let have_left = HashSet::<_>::from_iter(&self.traces);
+        let was_another = self.other_transfers.may_have_paid(facts.now.day);
         let why = |&Bill { key, cents }: &Bill| {
             let Some(row) = self.rows.get(&key) else {
-                return (self.bars(key) || have_left.contains(&Trace::of(&key)))
+                let may_be_paid = cents.is_some_and(|it| was_another(&key, it, ""));
+                return (may_be_paid || self.bars(key) || have_left.contains(&Trace::of(&key)))
                     .then_some(NoFigure::PaidBefore);
             };
             let may_be_paid = row.paid.is_some_and(|it| it.way == Way::ByHand)
@@ -197,7 +206,7 @@ impl Sheet {
             });
             match row.transfer() {
                 Some(transfer) => Some(NoFigure::InPaymentRun(transfer.run)),
-                None if row.lacks_marks => Some(NoFigure::MissingMarks),
+                None if self.may_lack_marks(&key) => Some(NoFigure::MissingMarks),
                 None if may_be_paid => Some(NoFigure::PaidBefore),
                 None if row.is_withdrawn => Some(NoFigure::Withdrawn),
                 None if row.is_collected => Some(NoFigure::Collected),

@@ -10,8 +10,8 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Cash, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted, Seen,
-    Settled, Stop, TakenCredit, Trace,
+    Barred, Cash, Credited, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted,
+    Seen, Settled, Stop, TakenCredit, Trace,
 };
 use crate::Choices;
 
@@ -208,9 +208,8 @@ pub struct Row {
     pub paid: Option<Paid>,
     /// Files have taken it out.
     pub closed: Option<Closed>,
-    /// What its e-invoice comes to after the credit note that has done so, if that fitted and named no other. It gives a
-    /// figure to pay, and never an offer.
-    pub net_cents: Option<u64>,
+    /// The credit note that has done so, until any further evidence comes.
+    pub credited: Option<Credited>,
     /// The latest published run when it was taken out in any of those three ways.
     pub out_after: RunId,
     /// It may have had a mark that is lost. Only a person lifts this too.
@@ -403,7 +402,7 @@ impl Row {
     /// A file that goes tells less than a payment, and that less than a note.
     pub(super) fn close(&mut self, how: Closed, facts: &Facts) {
         self.note_going_out(facts);
-        self.net_cents = None;
+        self.credited = None;
         self.closed = match (self.closed, how) {
             (Some(_), Closed::Gone) | (Some(Closed::Credited { .. }), Closed::Paid) => self.closed,
             _ => Some(how),

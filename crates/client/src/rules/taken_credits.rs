@@ -29,6 +29,31 @@ pub struct TakenCredit {
     pub rest_cents: u64,
 }
 
+/// A credit note that has fitted one e-invoice, and names no other. A payment run takes it off, and no offer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credited {
+    /// Its own [number](Key::number).
+    pub note: u64,
+    /// What it leaves of the e-invoice as issued. A lower copy of that may show it already.
+    pub net_cents: u64,
+}
+
+impl Row {
+    /// The number of that note, and what is to be taken off for it, unless a list speaks for this row.
+    pub(super) fn credit_note(&self) -> Option<(u64, u64)> {
+        let Credited { note, net_cents } = self.credited?;
+        Some((note, self.lone_einvoice()?.cents.saturating_sub(net_cents)))
+    }
+
+    /// Whether it is listed, and is being paid at an amount which the firm gave and which falls short. That may be net
+    /// of any credit.
+    fn may_be_paid_net(&self, key: &Key, facts: &Facts) -> bool {
+        let by_hand = self.paid.and_then(|it| it.figure).filter(|it| it.open_cents.is_some());
+        let falls_short = || by_hand.is_some_and(|it| self.line(key, facts) > Some(it.cents.into()));
+        self.is_in_files() && self.transfer().map_or_else(falls_short, |it| it.rest_cents > it.credit_cents)
+    }
+}
+
 /// What runs have left of the credits that they have taken from.
 struct Rests<'a> {
     listed: &'a BTreeMap<Key, u64>,
@@ -70,11 +95,15 @@ impl Sheet {
         Rests { listed: &self.credits, rests }
     }
 
-    /// Those that the request lists, and each bill whose amount falls short by just a credit that the book has.
+    /// Those that the request lists, each e-invoice with its credit note, and each bill whose amount falls short by just a
+    /// credit that the book has.
     fn net_transfers(&self, paying: &Paying, rests: &Rests, facts: &Facts) -> Vec<NetTransfer> {
         let by_amount = by_account_and_amount(&self.credits);
         let implied = |&Bill { key, cents }: &Bill| {
             let row = self.rows.get(&key)?;
+            if let Some((number, cents)) = row.credit_note().filter(|it| cents.is_none() && it.1 > 0) {
+                return Some(NetTransfer { bills: vec![key], credits: vec![(Key { number, ..key }, cents)] });
+            }
             let line = row.line(&key, facts).and_then(|it| u64::try_from(it).ok());
             let whole = row.invoice.iter().map(|it| it.amount_cents).chain(line);
             let credits = whole.filter_map(|it| by_amount.get(&(key.account(), it.checked_sub(cents?)?)));
@@ -87,12 +116,10 @@ impl Sheet {
     /// The bills of each transfer with a credit that another run, or an earlier transfer, has or may have taken.
     pub(super) fn bills_beside_taken_credits(&self, paying: &Paying, facts: &Facts) -> HashSet<Key> {
         let own_run = paying.request.and_then(|it| self.payment_run(it)).map(|it| it.number);
-        // An amount that the firm gave, and that fell short of its bill, may be net of any credit.
-        let fell_short = |row: &Row| {
-            row.is_in_files()
-                && row.transfer().is_some_and(|it| Some(it.run) != own_run && it.rest_cents > it.credit_cents)
+        let is_in_doubt = |(key, row): &(&Key, &Row)| {
+            row.may_be_paid_net(key, facts) && row.transfer().is_none_or(|it| Some(it.run) != own_run)
         };
-        let in_doubt = self.rows.iter().filter(|it| fell_short(it.1)).map(|it| it.0.account());
+        let in_doubt = self.rows.iter().filter(is_in_doubt).map(|it| it.0.account());
         let in_doubt = HashSet::<_>::from_iter(in_doubt);
         let mut rests = self.rests(own_run, facts.now.day);
         let mut stopped = HashSet::new();
@@ -108,8 +135,8 @@ impl Sheet {
 
     /// For each account, the credits that no bill has as its own, and no earlier run may have taken. A guess lowers no
     /// payment.
-    pub(super) fn credits_to_take_off(&self, today: Day) -> HashMap<Key, u64> {
-        let rests = self.rests(None, today);
+    pub(super) fn credits_to_take_off(&self, facts: &Facts) -> HashMap<Key, u64> {
+        let rests = self.rests(None, facts.now.day);
         let mut sums = HashMap::<Key, [u64; 2]>::new();
         for (key, &cents) in self.credits.iter().filter(|it| self.is_a_plain_credit(it.0)) {
             let [listed, left] = sums.entry(key.account()).or_default();
@@ -118,8 +145,14 @@ impl Sheet {
         }
         for (key, row) in self.rows.iter().filter(|(_, row)| row.is_in_files()) {
             // An amount that the firm gave may be net of any of them.
-            let was_given = row.paid.and_then(|it| it.figure?.open_cents).is_some();
-            let taken = row.transfer().map_or(0, |it| if was_given { u64::MAX } else { it.credit_cents });
+            let was_given =
+                row.transfer().is_some() && row.paid.and_then(|it| it.figure?.open_cents).is_some();
+            // A list may have an e-invoice's own credit note too, under any number.
+            let taken = match row.transfer() {
+                _ if was_given || row.may_be_paid_net(key, facts) => u64::MAX,
+                Some(transfer) => transfer.credit_cents,
+                None => row.credit_note().map_or(0, |it| it.1),
+            };
             sums.entry(key.account()).and_modify(|[listed, _]| *listed = listed.saturating_sub(taken));
         }
         sums.into_iter().map(|(account, [listed, left])| (account, listed.min(left))).collect()
@@ -138,11 +171,20 @@ impl Sheet {
         for NetTransfer { bills, credits } in self.net_transfers(paying, &rests, facts) {
             rests.take(
                 credits,
-                bills.iter().filter_map(transfer).map(|it| it.cents).fold(0, u64::saturating_add),
+                bills
+                    .iter()
+                    .filter_map(transfer)
+                    .map(|it| it.cents + it.credit_cents)
+                    .fold(0, u64::saturating_add),
             );
         }
         for Bill { key, .. } in &paying.bills {
-            let Some(cents) = transfer(key).map(|it| it.credit_cents).filter(|&it| it > 0) else { continue };
+            let own = self.rows.get(key).and_then(Row::credit_note).map_or(0, |it| it.1);
+            let Some(cents) =
+                transfer(key).map(|it| it.credit_cents.saturating_sub(own)).filter(|&it| it > 0)
+            else {
+                continue;
+            };
             let pool = self.credits.range(key.numbers()).filter(|it| self.is_a_plain_credit(it.0));
             rests.take(Vec::from_iter(pool.map(|(key, _)| (*key, rests.left_of(key)))), cents);
         }

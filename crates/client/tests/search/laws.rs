@@ -19,7 +19,7 @@ pub fn evidence(kind: EvidenceKind, id: u64, account: Key, names: &[Key], cents:
         numbers: names.iter().map(|key| key.number).collect(),
         words: Vec::new(),
         cents,
-        is_exact: false,
+        credit_note: None,
         entry_cents: None,
         text: String::new(),
         day: None,
