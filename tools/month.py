@@ -286,7 +286,10 @@ class Month:
         if self.day % WEEK == PAY_DAY - 1:
             self.answer_the_waits(report)
         for firm in range(CLIENTS, FIRMS):
-            self.firm(firm, "send", f"{folder(firm)}/inbox", f"--booked-through={booked}")
+            sent = self.firm(firm, "send", f"{folder(firm)}/inbox", f"--booked-through={booked}")
+            for rest in (it["invoice"] for it in sent.get("held_back", []) if "was paid in part" in it["message"]):
+                left = euros(self.by_number[rest["number"]].open_cents)
+                self.firm(firm, "confirm", f"--counterparty={rest['counterparty']}", f"--number={rest['number']}", f"--open={left}")
             if is_pay_day and (bills := [(it, it.share_to_pay()) for it in self.invoices if it.debtor == firm and it.is_to_pay(self.day)]):
                 self.write("proposal.xml", proposal(firm, self.day, bills))
                 self.carry_out(self.firm(firm, "pay", "proposal.xml", f"--booked-through={booked}", f"--out={folder(firm)}/run-{self.day}.xml").get("file"))

@@ -35,6 +35,7 @@ A debt that both firms state falsely, or pay without [`pay`](../../docs/paying.m
 - [A payment run](a-payment-run.md)
 - [Paying once](paying-once.md)
 - [Cash through a fund](cash.md)
+- [What no reading can tell](what-no-reading-can-tell.md)
 - [Telling payments apart](telling-payments-apart.md)
 - [Three things that were forgotten too soon, or kept too long](what-later-files-take-back.md)
 - [Refunds rest on words](refunds-rest-on-words.md)

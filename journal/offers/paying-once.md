@@ -77,7 +77,7 @@ Letting `confirm --all` cover it would have put the rest on offer again, on a re
 
 ## A check of these fixes
 
-A model that had not written them found seven more ways within minutes. Each has a test.
+A model that had not written them found nine more ways within minutes. Each has a test.
 
 | Find | Rule now |
 |---|---|
@@ -87,6 +87,11 @@ A model that had not written them found seven more ways within minutes. Each has
 | A non-member was paid and then joined. Its bill was offered, and paid again. | A new bill waits if a remembered transfer has its number, and its amount or its supplier's name. |
 | Our first fix lowered an e-invoice's figure by its note, beside the list of taken credits. So a list or a proposal took that note again. | The note is a credit like any other, and plain `pay` takes none off. |
 | A run took a credit again that a table for plain `pay` had been net of. | That stops the account's credits too. |
+| A proposal took a credit again that a list had without a number, or as a discount on two bills. | Until a taken credit is booked, its account allows no unlisted credit, and no amount that falls short. |
 | `Bill 71` and then `Bills 71, 72` were not alike. | Within 20 days any shared number counts, however short. |
+
+It also had a paid bill come back under another number. That is [a debt that is billed anew](what-no-reading-can-tell.md).
+
+The checker of histories failed once on the restore's wait: an invoice that was wholly set off was held back, and `confirm --all` passed over it. Such an invoice now waits for nothing.
 
 A script wrote 99 files from a proposal and the four national formats, in other encodings, line ends and scripts. None was misread.

@@ -46,6 +46,7 @@ scene("a proposal's payees are asked about, and its amounts are lowered by the s
 
   const anew = `<Document><CstmrCdtTrfInitn><PmtInf>${["900.00", "900.00", "5.00"].map((it) => transfer("Landlord", it, "Rent")).join("")}</PmtInf></CstmrCdtTrfInitn></Document>`;
   await (await page.$("#run-file")).uploadFile(file("anew.xml", anew));
+  await page.$eval("#run-booked", (it) => (it.selectedIndex = it.length - 1));
   await press(page, "#run-button");
   await page.see("Tick those that are to be paid all the same");
   await press(page, "#run-repeats input");

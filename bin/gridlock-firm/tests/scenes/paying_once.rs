@@ -122,6 +122,19 @@ fn nor_does_a_proposal_after_a_run_by_the_day_or_by_a_table() {
 }
 
 #[test]
+fn nor_under_another_number_or_as_a_discount_on_two_bills() {
+    for credit in ["", "G1"] {
+        let a = Desk::new();
+        a.run("contact Bravo B");
+        a.send(&format!("RE1=1000 RE2=700@{0} RE3=300@{0} {credit}=-25", a.date(1)));
+        a.run(&due_by(&a, 0));
+        assert_eq!([lines(&a), net_of_g1(&a, "RE2", 700, 25)], ["RE1=975", "RE2:credit_taken"]);
+        propose(&a, "M", &[("Bravo", "975.00", "RE2 RE3 less G1")]);
+        assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE2:credit_taken RE3:credit_taken");
+    }
+}
+
+#[test]
 fn what_a_run_leaves_of_a_credit_can_be_taken_by_the_next() {
     let a = Desk::new().with_a_sale();
     a.run("contact Bravo B");

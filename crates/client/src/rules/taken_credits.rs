@@ -122,9 +122,20 @@ impl Sheet {
         let in_doubt = self.rows.iter().filter(is_in_doubt).map(|it| it.0.account());
         let in_doubt = HashSet::<_>::from_iter(in_doubt);
         let mut rests = self.rests(own_run, facts.now.day);
-        let mut stopped = HashSet::new();
+        // Until a taken credit is booked, it may be behind any other number, and any amount that falls short.
+        let unbooked = self.credits.iter().filter(|(key, cents)| rests.left_of(key) < **cents);
+        let unbooked = HashSet::<_>::from_iter(unbooked.map(|it| it.0.account()));
+        let falls_short = |Bill { key, cents }: &&Bill| {
+            let line = || self.rows.get(key)?.line(key, facts);
+            unbooked.contains(&key.account()) && cents.is_some_and(|it| line() > Some(it.into()))
+        };
+        let may_be_taken = |key: &Key| {
+            in_doubt.contains(&key.account())
+                || (unbooked.contains(&key.account()) && !self.credits.contains_key(key))
+        };
+        let mut stopped = HashSet::from_iter(paying.bills.iter().filter(falls_short).map(|it| it.key));
         for NetTransfer { bills, credits } in self.net_transfers(paying, &rests, facts) {
-            if credits.iter().all(|it| rests.allows(it) && !in_doubt.contains(&it.0.account())) {
+            if credits.iter().all(|it| rests.allows(it) && !may_be_taken(&it.0)) {
                 rests.take(credits, u64::MAX);
             } else {
                 stopped.extend(bills);
