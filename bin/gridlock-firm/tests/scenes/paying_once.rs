@@ -176,6 +176,23 @@ fn a_transfer_to_a_non_member_is_in_no_second_run_unless_the_firm_says_so() {
 }
 
 #[test]
+fn a_run_that_leaves_some_out_has_its_file_beside_equal_ones_and_in_a_full_book() {
+    for count in [0, 4000] {
+        let a = after_a_setoff();
+        let rent = ("Landlord", "900.00", "Rent");
+        propose(&a, "M1", &[rent]);
+        a.run(BY_PROPOSAL);
+        let bills =
+            Vec::from_iter((10_000..10_000 + count).map(|it| [format!("{it}.00"), format!("Bill {it}")]));
+        let others = bills.iter().map(|[euros, text]| ("Landlord", &**euros, &**text));
+        propose(&a, "M2", &Vec::from_iter([rent, rent].into_iter().chain(others)));
+        for answer in ["--again 1", ""] {
+            assert_eq!(a.run(&format!("{BY_PROPOSAL} {answer}"))["transfers"], count + 1);
+        }
+    }
+}
+
+#[test]
 fn a_month_later_only_its_numbers_make_such_a_transfer_a_repeat() {
     let a = after_a_setoff();
     propose(&a, "M1", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7001")]);

@@ -2,7 +2,7 @@
 //! anew lists them again, and so does one that pays the next month's rent. So one that is like a transfer of another
 //! payment run is left out, unless the firm says that it is meant. `journal/offers/paying-once.md` has the reasons.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gridlock_book::{Day, ReferenceTag, normalise_firm_id};
 use gridlock_protocol::Digest;
@@ -12,6 +12,9 @@ use super::{DOUBT_DAYS, Key};
 
 /// For so many days its payee and its amount, or one number, make a transfer alike. Monthly ones lie further apart.
 const SAME_AMOUNT_DAYS: u16 = 20;
+
+/// Of so many runs, up to so many places of transfers that were left out are kept, whatever else has no room.
+const MOST_RUNS_AND_PLACES: [usize; 2] = [6, 32];
 
 /// Of a name, a text or a number. Two that collide only cause a question.
 type Hash = [u8; 2];
@@ -95,6 +98,8 @@ pub struct OtherTransfers {
     /// Oldest first.
     made: Vec<Made>,
     lost_through: Option<Day>,
+    /// By run.
+    left_out: BTreeMap<u32, BTreeSet<usize>>,
 }
 
 impl OtherTransfers {
@@ -145,7 +150,14 @@ impl OtherTransfers {
             let to_its_payee = likeness.payee.first().and_then(|it| own.get(it));
             to_its_payee.into_iter().flatten().any(|it| it.likeness == *likeness)
         };
-        let choices = [Vec::from_iter(proposed), proposed.iter().filter(is_own).collect(), Vec::new()];
+        let was_not_left_out =
+            |it: &&OtherTransfer| self.left_out.get(&run).is_none_or(|all| !all.contains(&it.place));
+        let choices = [
+            Vec::from_iter(proposed.iter().filter(was_not_left_out)),
+            proposed.iter().filter(is_own).collect(),
+            proposed.iter().filter(|it| it.is_meant_again).collect(),
+            Vec::new(),
+        ];
         choices.into_iter().find(|it| digest(it) == kept)
     }
 
@@ -153,7 +165,20 @@ impl OtherTransfers {
         self.made.is_empty()
     }
 
-    pub(super) fn note(&mut self, run: u32, passing: &[&OtherTransfer], today: Day) {
+    pub(super) fn note(
+        &mut self,
+        run: u32,
+        proposed: &[OtherTransfer],
+        passing: &[&OtherTransfer],
+        today: Day,
+    ) {
+        let [most_runs, most_places] = MOST_RUNS_AND_PLACES;
+        let is_left_out = |place: &usize| passing.binary_search_by_key(place, |it| it.place).is_err();
+        let left_out = BTreeSet::from_iter(proposed.iter().map(|it| it.place).filter(is_left_out));
+        self.left_out.extend((1..=most_places).contains(&left_out.len()).then_some((run, left_out)));
+        if self.left_out.len() > most_runs {
+            self.left_out.pop_first();
+        }
         self.made.retain(|it| today.0 <= it.day.0.saturating_add(DOUBT_DAYS));
         self.made.extend(passing.iter().map(|it| Made { run, day: today, likeness: it.likeness.clone() }));
     }

@@ -142,7 +142,7 @@ impl Sheet {
         }
         if run.bills > 0 || !others.is_empty() {
             self.note_taken_credits(run.number, &paying, facts);
-            self.other_transfers.note(run.number, &others, day);
+            self.other_transfers.note(run.number, &paying.other_transfers, &others, day);
             self.payment_runs_made = run.number;
             self.payment_runs.push(run);
             self.payment_runs.drain(..self.payment_runs.len().saturating_sub(RUNS_KEPT));
