@@ -22,6 +22,7 @@ These are the checks of [the promises](../../docs/promise-list.md), the reviews 
 - [A check of the firm's rule](check-of-the-rule.md)
 - [Lives of firms](lives-of-firms.md)
 - [A check of payment runs and national e-invoices](a-check-of-payment-runs.md)
+- [A check of cash, and of paying once](a-check-of-cash-and-of-paying-once.md)
 
 ## Privacy and the protocol
 
