@@ -3,7 +3,7 @@
 10 January 2027.
 
 **The problem.** After [the hold](flows-that-wait-for-their-prices.md), 9,000 colluders whose debts follow a ruler's marks left honest firms as little as 52%, and a wavy net 33%.
-**Both now win in about one draw of ten or fewer, and take less. Neither is cured.**
+**The wavy net now wins one draw in six, where it won nearly all. The rulers won none of 14 fresh draws, but still win in the model. So neither is cured.**
 
 Trials are in the solver's integer model, with `rulers-model.patch`, on a `market` of 1,000 firms. A run *fails* if honest firms lose 1%, or the whole economy 1e-3. The samples are small, so a difference of two runs is noise.
 
@@ -96,3 +96,24 @@ A third cycle of sweeps, or five more rounds in their mends, changed nothing on 
 | `wavy-net` | **1 of 6** | **81%** |
 
 After that miss we tried the model again. With today's constants 5 of 45 wavy nets fail, and with the former hold 4 of 45. A limit that is 1.4 to 2 times higher cured all of 45, but then 7 of 30 hard rulers failed, by up to 49%. So the constants stay.
+
+| Other rehearsals, against OR-Tools | Result |
+|---|---|
+| All 68 attacks on a `nightly` of 1,000 firms, seed 7707 | **`wavy-net` left 58%.** The others left 100% or more. |
+| The test's wavy net beside 300 firms, seeds 1 to 10, against our own exact solver | **Seed 9 left 59%,** and is the test of the known bug. The others left over 99%. |
+| `--suite ordinary thin --firms 6000 --seeds 7701` | 13 runs, no loss |
+| `--suite shapes scales --firms 3000 --seeds 7701` | 28 runs, of which one lost 5.2e-10 |
+| `regions` of 400,000 firms, seed 11, padded | The optimum to the cent, with 1.99e12 gates |
+| `nightly` of 400,000 firms, seed 7405, padded | The optimum to the cent, with 1.94e12 gates |
+| `market:4/wavy-net` of 135,000 honest firms, seed 7701 | It balanced, and left them 103.6% of what they clear alone. OR-Tools did not find the attacked optimum in 25 minutes. |
+
+The worst of the old draws, seed 6322, now leaves 100% under both rulers, for 52% and 90%. We tuned on it.
+
+| The solve of a padded `market`, counted | Before | Now |
+|---|--:|--:|
+| 40,000 firms: gates; layers | 175e9; 69,400 | 211e9; 83,800 |
+| 400,000 firms | 2,040e9; 124,300 | 2,060e9; 124,800 |
+
+## What is left
+
+A search on constants only moves the line between the two attacks. Both do their harm through the settlement, which lets giants' imbalance run through small firms. That is where we would look next.
