@@ -6,6 +6,7 @@
 
 **What we chose, and why.** We first [counted trips](counting-trips.md), and no longer layers. [Told gates](told-gates.md) then put two layers into one trip: trips fell from 60,131 to 35,035, and a member's bytes rose from 1,625 MB to 2,406. On those links that is 376 s less waiting for 62 s more sending.
 With a shorter descent and shorter passes, the pilot took [13 minutes](../measurements/a-pilot-in-13-minutes.md). [Flights](flights.md) then let its bytes and trips overlap, which took 15% off its first 30 steps. It then took [10.2 minutes](../measurements/where-the-time-goes.md#pilots) on emulated links, and 12.9 on real machines.
+[Directories, and tours with one opening,](directories.md) have since taken its trips from 27,950 to 24,068.
 
 | What lost | Why |
 |---|---|

@@ -50,7 +50,7 @@ Without the told products, the floods' row has 517.7 s. Joining only the two hal
 
 ## What it costs
 
-The tree's directories take 16 million gates in each of 25 steps, and those of the accounts 105 million once. So a night has **9.3e9 gates for 8.7e9,** and is further from its aim of 7e9. A member's bytes grow by 1%.
+The tree's directories take 16 million gates in each of 25 steps, and those of the accounts 105 million once. So a night has **9.3e9 gates for 8.7e9,** and is further from its aim of 7e9. A member's counted bytes grow by 1%.
 Long programs are never replayed, so more is compiled. A rehearsal took 15.0 s of processor for 11.6, once each on a crowded machine.
 
 ## What did not help, or was not built
@@ -70,8 +70,25 @@ Long programs are never replayed, so more is compiled. A rehearsal took 15.0 s o
 
 The splitting has 95 s, of which its 75 levels of sorting wait 18 for their checks. An iteration's 48 trips are now nearly all adders and comparisons, and its bytes still follow one another.
 
+## What was measured
+
+**We had no quiet machine, so no night here shows the gain by itself.** These are `tools/far/night 2000 100 30` on fresh markets, with all seven servers and the links on eight cores. The machine's load was 100 to 450, and during the new night its host took about a quarter of those cores.
+Both nights equalled their rehearsals. The new build lacked two last edits that a pilot does not notice: a lower limit on the accounts that get directories, and the estimate of layers.
+
+| Seconds | Descent | Sweeps | Splitting | Night |
+|---|--:|--:|--:|--:|
+| Old, on a quiet machine | 400 | 60 | 108 | 613 |
+| Old, crowded, beside our own builds | 676 | 79 | 160 | 993 |
+| **New, crowded, at a higher priority** | 455 | 64 | 145 | **721** |
+
+The splitting has hardly changed, and took 1.34 times as long as on the quiet machine. If all else did too, the night would take about 540 s there, and the model says 525. **Both are inferences.**
+We stopped two more new nights after four minutes, since together they had too few cores. We did not time loopback, where the further gates and compiling may cost more than the trips save.
+
+A member peaked at 0.82 to 0.87 GB, for 0.74 to 0.86. With 2,048 firms and 56,000 invoices of `uniform`, which is near the largest night that has directories, it peaked at 788 MiB. The forecast allows at least 838.
+
 ## What was checked
 
 Rehearsals of the old and the new build gave the same setoffs for a `market` of 2,000 firms and a padded `nightly` of 700.
 On seven servers, a night of 400 firms at 10 ms with two members killed equalled its rehearsal. So did one of 150 firms in which two liars spoiled seven committees.
+`tools/quality.py --suite ordinary thin --firms 2000 --seeds 7121` lost nothing in 13 runs, as before. A full-size solve still counts 2,040e9 gates on the constants that it then had.
 No privacy game and no campaign of liars has 129 firms, so none of them reaches this code.
