@@ -10,7 +10,7 @@ Each must equal its rehearsal. The earlier nights were not padded, since `simula
 
 ## The nights
 
-[The manual](../../docs/performance.md#the-night) has the table. No machine was chosen or exchanged, and every night that we began is on this page. Up to 91 machines ran at once, so the nights may have crowded each other's hosts.
+[The manual's table](#the-table-that-the-manual-had) is below. No machine was chosen or exchanged, and every night that we began is on this page. Up to 91 machines ran at once, so the nights may have crowded each other's hosts.
 The two builds have the same descent and gates at these sizes. The later one [plans routes ahead](../links/between-the-layers.md), which saves about a minute.
 
 | Night | Build | Seed | Seconds | Cents short of OR-Tools' optimum | First forecast, minutes |
@@ -52,3 +52,24 @@ These ran on `c9880de4`.
 - Three of the browser tests passed in Chromium: `misleading`, `daily-work` and `from-disk`.
 
 The 1,453 tests of `3e5e08e9` passed on 2 cores, in 107 minutes.
+
+## The table that the manual had
+
+Each was measured once, as a cooperative's first night. Those without faults had five operators. All had 400,000 firms and 12 million invoices, unless the row says otherwise.
+
+| Night | Machines an operator | Minutes | Our aim | Floors: bytes; trips; processor | Peak GiB: server; worker | GB an operator |
+|---|--:|--:|--:|--:|--:|--:|
+| Near, with the two failures | 1 | **35.9** | 35 | 21; 2; 15 | 11.6 | 314 |
+| Near, with [two liars](../../docs/failing-servers.md) who play for time | 1 | **65.2** | 45 | Likewise | 13.3 | 335 |
+| Far | 1 | **72.8** | 60 | 43; 16; 20 | 11.1 | 325 |
+| Near | [4](../../docs/shards.md) | **21.5** | 14 | 5; 2; 7 | 6.4; 4.3 | 318 |
+| Far | 4 | **48.7** | 32 | 11; 17; 8 | 6.6; 4.3 | 345 |
+| Near, a month end of 30 million invoices | 4 | **42.3** | 30 | 11; 2; 14 | 10.5; 6.5 | 623 |
+| Near, a country: a million firms and 60 million, one of them with 2 million | 4 | **85.5** | 60 | 23; 3; 25 | 18.7; 11.1 | 1,354 |
+
+The floors are calculated, in minutes: the bytes at the links' rate, half a round trip a layer, and a server's processor time over its cores. So one machine takes 1.7 times its largest floor and four take 2.9 to 3.5 times, where our aim is 1.5.
+
+Each gave the same file as `gridlock rehearse --seed`, but the far one on four machines was not compared. Each lost at most 6e-8 of OR-Tools' optimum. None replaced a committee without a fault. Each failure cost about 10 s, and the wiped server was rebuilt in 101 s, beside the run.
+[The forecast](../../docs/size-a-server.md) was 21% too high for the first row. For the others but the liars' it is within 20%, having been fitted to those on four machines.
+
+In the first row, the join took 219 s, the descent 1,273, the sweeps 193 and the splitting 289. **On busier hosts such a night took 45.7 minutes.**
