@@ -181,7 +181,7 @@ pub fn warning_of_held_back(held_back: &HeldBack) -> String {
 
 pub fn describe_closed(run: RunId) -> String {
     format!(
-        "Run {run} has closed, and may still set off what your book had then. Wait for it before you confirm."
+        "Run {run} has closed, and may still set off what your book had then. Wait for it before you pay."
     )
 }
 
