@@ -81,3 +81,17 @@ scene("the page promises to tell who is a member only if the charter gives their
   await page.see("Not members yet");
   assert.doesNotMatch(await page.text("#invitations"), /Mill/);
 });
+
+scene("a button at the side stays under the pointer while what is above it grows", async () => {
+  const page = await pageOf(member());
+  await page.loaded();
+  await page.aim(() => document.querySelector("#request"));
+  const moved = await page.evaluate(async () => {
+    const { steadily } = await import("./pointer.js");
+    const top = () => document.querySelector("#request").getBoundingClientRect().top;
+    const before = top();
+    steadily(() => (document.querySelector("#request").closest("p").previousElementSibling.style.paddingTop = "80px"));
+    return top() - before;
+  });
+  assert.ok(Math.abs(moved) < 2, `it moved by ${moved}`);
+});

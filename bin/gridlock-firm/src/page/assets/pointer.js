@@ -21,12 +21,12 @@ addEventListener("pointerdown", ({ target, button }) => {
 export const untilReleased = () => released;
 
 /**
- * Runs `change`, and then puts that row back.
+ * Runs `change`, and then puts that row back. So it does a button at the side, which the browser lets move with the main column.
  * @template T
  * @param {() => T} change
  */
 export function steadily(change) {
-  const row = document.querySelector("#saved tr:hover");
+  const row = document.querySelector("#saved tr:hover, aside button:hover");
   if (!row) pushed?.style.removeProperty("padding-top");
   const top = row?.getBoundingClientRect().top ?? 0;
   const outcome = change();
