@@ -43,7 +43,16 @@ This build lacks [the slower opening](../interior-point/a-slower-opening.md) and
 
 ## 10 January 2027
 
-The machine was of the same kind, without AVX-512. Each run was `tools/bench FIRMS market SEED` on a release build, and the two commits took turns. Both generated the same file, by its SHA-256. **Every run cleared OR-Tools' optimum to the cent,** by `tools/optimum.py` on that file, and none redid an interval.
+The machine was of the same kind, without AVX-512. Each run was `tools/bench FIRMS market SEED` on a release build, and the two commits took turns. Both generated the same file, by its SHA-256. **Every run but one of the release's cleared OR-Tools' optimum to the cent,** by `tools/optimum.py` on that file. None redid an interval.
+
+| Firms | Old | Median s, and range | New | Median s, and range | New over old |
+|--:|---|--:|---|--:|--:|
+| 2,000 | 3c86571f (0.2.0) | 93.3 (90.0 to 94.2) | dfa5e219 | 47.8 (47.3 to 48.7) | 0.51 |
+| 2,000 | d092e5a | 81.3 (62.2 to 114.8) | dfa5e219 | 49.6 (46.3 to 69.7) | 0.61, on a noisy host |
+| 40,000 | 3c86571f (0.2.0) | 575.5 (567.6 to 648.2) | ec621595 | 344.6 (342.6 to 375.4) | 0.60 |
+| 40,000 | d092e5a | 419.6 (416.7 to 446.6) | 52956807 | 308.4 (304.9 to 315.3) | 0.73 |
+
+**Only `dfa5e219` has the final circuit, and we did not time that at 40,000 firms.** Its solve has 211e9 gates there, for 197e9 with `ec621595` and 175e9 with `52956807`. In proportion it would take about 365 s: 0.63 of the release's time, and 0.87 of the first version's. That is calculated.
 
 ### 40,000 firms against the first version, seed 6211
 
@@ -58,3 +67,42 @@ The machine was of the same kind, without AVX-512. Each run was `tools/bench FIR
 
 The medians are 419.6 s and 308.4 s, or 0.73. An invoice took 236,000 gates and 154,000.
 **That is not the final circuit.** `2fecdd39` and `1736d0f1` have since given nights of this size the steps and iterations of a full-size one, so they now take longer.
+
+### 40,000 firms against the release, seed 6212
+
+| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3c86571f | 1 | 575.51 | 589.03 | 13,968 | 5.58 | 4,038 | 63,890 | 142,471 | 27,091,242,697 |
+| ec621595 | 1 | 344.62 | 356.69 | 8,261 | 2.05 | 3,517 | 41,337 | 78,899 | 27,091,243,099 |
+| 3c86571f | 2 | 567.57 | 579.63 | 13,733 | 3.44 | 3,977 | 63,762 | 142,471 | 27,091,243,099 |
+| ec621595 | 2 | 342.61 | 355.13 | 8,153 | 2.21 | 3,554 | 41,337 | 78,899 | 27,091,243,099 |
+| 3c86571f | 3 | 648.22 | 662.19 | 14,065 | 1,696.22 | 3,975 | 64,059 | 142,471 | 27,091,243,099 |
+| ec621595 | 3 | 375.42 | 389.02 | 8,366 | 421.06 | 3,540 | 41,393 | 78,899 | 27,091,243,099 |
+
+An invoice took 278,000 gates and 172,000. The release's first run was 402 cents short of the optimum. The host was busy during the third pair.
+
+### 2,000 firms against the release, seed 6213
+
+| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3c86571f | 1 | 94.22 | 96.78 | 609 | 0.63 | 956 | 3,137 | 102,030 | 1,266,690,515 |
+| dfa5e219 | 1 | 47.84 | 49.70 | 366 | 0.80 | 1,054 | 1,738 | 24,306 | 1,266,690,515 |
+| 3c86571f | 2 | 89.98 | 91.92 | 579 | 0.55 | 952 | 3,131 | 102,030 | 1,266,690,515 |
+| dfa5e219 | 2 | 47.32 | 49.02 | 363 | 0.51 | 1,044 | 1,735 | 24,306 | 1,266,690,515 |
+| 3c86571f | 3 | 93.32 | 95.14 | 601 | 0.88 | 948 | 3,134 | 102,030 | 1,266,690,515 |
+| dfa5e219 | 3 | 48.69 | 50.36 | 370 | 0.44 | 1,062 | 1,742 | 24,306 | 1,266,690,515 |
+
+An invoice took 283,000 gates and 154,000. Memory is 11% worse. The aim of 30 s is missed by 18.
+
+### 2,000 firms against the first version, seed 6214
+
+| Commit | Run | run_seconds | Wall s | Processor s | Waited for host's CPUs, s | Peak MB | MB sent | Layers | Cents cleared |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| d092e5a | 1 | 62.23 | 63.87 | 478 | 2.65 | 854 | 3,111 | 162,890 | 1,196,710,631 |
+| dfa5e219 | 1 | 49.63 | 51.45 | 378 | 2.87 | 1,035 | 1,749 | 24,288 | 1,196,710,631 |
+| d092e5a | 2 | 81.29 | 82.77 | 561 | 112.57 | 863 | 3,111 | 162,890 | 1,196,710,631 |
+| dfa5e219 | 2 | 69.70 | 72.22 | 464 | 154.72 | 1,110 | 1,760 | 24,289 | 1,196,710,631 |
+| d092e5a | 3 | 114.77 | 116.79 | 619 | 345.17 | 811 | 3,107 | 162,890 | 1,196,710,631 |
+| dfa5e219 | 3 | 46.34 | 48.07 | 343 | 0.34 | 1,024 | 1,744 | 24,289 | 1,196,710,631 |
+
+**The medians' 0.61 flatters the new build.** A busy host slowed two of the old runs and one of the new, and the ranges overlap. The quiet first pair gives 0.80, and the busy second 0.86. Memory is 21% worse.
