@@ -8,16 +8,29 @@
 
 These are for a `market`. Estimates are those of `9b6b7cb2`, whose full-size schedule is that of `2fecdd39`.
 
-| 400,000 firms, padded to 8 slots (seed 7401) | Estimated | Counted with `52956807`, on four machines |
+| 400,000 firms, padded to 8 slots | Estimated | Counted in a night on one machine an operator |
 |---|--:|--:|
-| Gates | 2.42e12 | 2.23e12 |
-| Layers | 107,352 | 138,971 |
+| Gates | 2.42e12 | 2.25e12 |
+| Layers | 107,352 | 138,241 |
 
-The count's circuit has about 1% fewer gates, and four machines add about 7% to the layers. So gates are estimated some 7% too high, and layers a sixth too low. A round of splitting is taken to cost 5,800 gates a row, where about 4,800 were counted.
+So gates are estimated 8% too high, and layers 22% too low. A round of splitting is taken to cost 5,800 gates a row, where about 4,800 were counted.
 
 **We did not refit it.** The same estimate feeds [the timetable](../../crates/rules/README.md#the-timetable): the night's reserve, which nights count as small, and which earlier nights are comparable. A change would have needed the fault tests and the measured nights again.
 
+## Time
+
+Both were first nights at full size in one region, with two failures.
+
+| Machines an operator | Forecast, minutes | Took | The forecast was |
+|--:|--:|--:|---|
+| 1 | 62.2 | 68 | 9% too low |
+| 4 | 29.2 | 55.6 | 47% too low |
+
+Our aim is a fifth either way. The second night's hosts were starved, and one such night cannot tell whether four machines still gain what the formula assumes. So its constants stay too.
+
 ## Memory
+
+With one machine an operator, the forecast was 12.7 GiB and the highest sample 12.2.
 
 With four machines an operator, the forecast was 6.6 GiB (7,100,164,560 bytes, which is 27,489,080 counted slots). **The highest server had 8.1 GiB** (8,726,974,464), and the workers 3.9. That was `52956807`, in a night with two planned failures and two further changes of committee.
 
