@@ -91,4 +91,37 @@ A member peaked at 0.82 to 0.87 GB, for 0.74 to 0.86. With 2,048 firms and 56,00
 Rehearsals of the old and the new build gave the same setoffs for a `market` of 2,000 firms and a padded `nightly` of 700.
 On seven servers, a night of 400 firms at 10 ms with two members killed equalled its rehearsal. So did one of 150 firms in which two liars spoiled seven committees.
 `tools/quality.py --suite ordinary thin --firms 2000 --seeds 7121` lost nothing in 13 runs, as before. A full-size solve still counts 2,040e9 gates on the constants that it then had.
-No privacy game and no campaign of liars has 129 firms, so none of them reaches this code.
+
+## A second check
+
+By a model that did not write the code, on a crowded machine. It found no leak and no wrong result.
+
+We had written that no privacy game reaches this code. One test did: `so_they_do_in_every_comparison_of_the_splitting` compares the calls and lengths of three whole nights of 129 firms in one lane, in the clear. No game on shares went through a whole solve of that size.
+
+**The game on shares** now has 129 firms with two slots a side, from the join's end to the statements. One committee runs it in one lane, on empty books and on full ones. Each night's steps and lengths were the same, and its statements equalled those of two lanes in the clear, which have no directories. A clue is a proof from 8 standard deviations on.
+
+| Best clue | Two members | A member and a stand-by | Two who are given the shuffles' keys | Processor | Memory |
+|---|--:|--:|--:|--:|--:|
+| `two_pairs_cannot_tell_in_a_night_with_directories` | −5.2 | 4.5 | **51.0** | 319 s | 5.7 GB |
+| `nor_can_they_if_it_has_flights` | 5.0 | −5.8 | **51.0** | 399 s | 5.7 GB |
+
+Both are campaigns. The first column began at −6.6 and −7.7, in an opening, and we stopped those runs. We had not told the game that the splitting also sorts the 129 firms, and it allows for a sort's dependent outcomes only at the lengths that it is given. With that length and the same keys, those clues were gone.
+A second try, which looked for the lengths in the splitting's own steps, found only the arcs' 387, and was stopped too.
+
+**Names.** That game compares runs, so it is not made to see secret names that serve twice within one. `the_tours_of_a_night_with_directories_have_nothing_in_common` compares all 97 tours of each of three nights with one another, in the clear. Of those, 96 have one opening.
+
+| Planted mistake | How it was caught |
+|---|---|
+| `roots-left-out-of-a-small-walk` | The tour is not one path |
+| `names-in-plain-order` | Nine tours opened two different tables |
+| `names-serve-two-tours`, which is new | Two tours shared all 258 links, where 14 would fail |
+
+**Reading** the changes to `crates/circuit` found no branch, index or size that depends on a secret, and no mask that serves twice:
+
+- Pairing, flights and `Directory::is_sooner` decide by lengths, depths and which vectors are public.
+- Fresh masks are asserted for the program that is run, whichever pairing it has. A value that is split and has other readers gets a told gate and a draw of its own.
+- A matrix is an attachment, so a replayed program reads that of its own turn. Its kernel masks and adds, with no branch on a told bit.
+
+The campaign `no_pair_can_tell_in_a_whole_night`, of four firms, passed with a best clue of 4.8.
+
+**Not run:** the other 19 pairs and other committees at 129 firms, a change of committee within such a game, and a mistake planted in the directories' masks. Nor were the other campaigns of `gridlock-mpc`. **No campaign of liars has 129 firms yet.** Lies reach directories only in `crates/mpc/tests/directories.rs` and in the one night of 150 firms above.

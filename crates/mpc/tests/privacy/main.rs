@@ -217,3 +217,40 @@ fn a_leak_in_the_sort_of_the_splitting_is_found_in_a_whole_night() {
     println!("{clue:.1?}");
     assert!(clue.is_proof() && clue.score > 0.0 && clue.topic == Some(Topic::OpenShares), "{clue:.1?}");
 }
+
+/// A world of these is too large to play all 21 pairs: here two members guess, and then a member and a stand-by.
+fn assert_a_night_of_many_is_private(trip_bits: usize) {
+    let script = move |is_busy, keyring| nights::night_of_many(is_busy, keyring, without([1, 2]), trip_bits);
+    let references = thread::scope(|scope| {
+        let players = [true, false].map(|is_busy| scope.spawn(move || script(is_busy, Keyring::default())));
+        players.map(|player| player.join().unwrap())
+    });
+    assert!(outline(&references[0]) == outline(&references[1]), "steps or lengths depend on the input");
+    // The splitting ranks the firms before it sorts their arcs.
+    let game = &Game {
+        script: Box::new(script),
+        references,
+        sorted_rows: &[nights::MANY_FIRMS as usize, ARCS_OF_MANY],
+    };
+    let games = [(2, [3, 6], None), (3, [1, 4], None), (1, [5, 7], Some(Kind::Hop))];
+    let clues @ [members, with_stand_by, with_leak] = thread::scope(|scope| {
+        let players =
+            games.map(|(draw, pair, leak)| scope.spawn(move || game.play(&servers(pair), leak, draw)));
+        players.map(|player| player.join().unwrap().best())
+    });
+    println!("{clues:.1?}");
+    assert!(!members.is_proof() && !with_stand_by.is_proof(), "a pair can tell");
+    assert!(with_leak.is_proof() && with_leak.score > 0.0, "shuffles that hide nothing went unnoticed");
+}
+
+#[test]
+#[ignore = "five nights of 129 firms on shares"]
+fn two_pairs_cannot_tell_in_a_night_with_directories() {
+    assert_a_night_of_many_is_private(0);
+}
+
+#[test]
+#[ignore = "five nights of 129 firms on shares"]
+fn nor_can_they_if_it_has_flights() {
+    assert_a_night_of_many_is_private(1 << 20);
+}

@@ -21,7 +21,7 @@ pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
 pub const ARCS: usize = (FIRMS * (SLOTS_A_SIDE + 1)) as usize;
 
 /// Enough firms for trees and paths of some depth. Each has two slots a side.
-const MANY_FIRMS: u64 = 129;
+pub const MANY_FIRMS: u64 = 129;
 /// The splitting sorts each firm's two payables and its imbalance. These too are few enough to compare all pairs at once.
 pub const ARCS_OF_MANY: usize = 3 * MANY_FIRMS as usize;
 
@@ -181,10 +181,10 @@ fn starts_of_descent_and_splitting(is_busy: bool) -> Starts {
     (job, starts)
 }
 
+static STARTS: LazyLock<[Starts; 2]> = LazyLock::new(|| [false, true].map(starts_of_descent_and_splitting));
+
 /// One committee begins a descent and grows its tree, and the other does a round of splitting. Each seals what it has made.
 pub fn tree_and_splitting(is_busy: bool, keyring: Keyring, committees: [Committee; 2]) -> World {
-    static STARTS: LazyLock<[Starts; 2]> =
-        LazyLock::new(|| [false, true].map(starts_of_descent_and_splitting));
     let ((job, starts), mut world) = (&STARTS[usize::from(is_busy)], World::new(keyring));
     for (((cursor, parts), committee), steps) in starts.iter().zip(committees).zip([4, 1]) {
         let mut harness = Harness::new(1);
@@ -198,6 +198,30 @@ pub fn tree_and_splitting(is_busy: bool, keyring: Keyring, committees: [Committe
             Checkpoint::seal(party_index, &run, &format!("after {steps}"))
         });
     }
+    world
+}
+
+/// One committee takes the many firms from the join's end to their statements, in one lane. So it has directories, and tours
+/// with one opening. Unless `trip_bits` is zero, it plans flights as on a long link.
+pub fn night_of_many(is_busy: bool, keyring: Keyring, committee: Committee, trip_bits: usize) -> World {
+    let ((job, [(cursor, parts), _]), mut world) = (&STARTS[usize::from(is_busy)], World::new(keyring));
+    let mut harness = Harness::new(1);
+    (harness.committee, harness.tuning.workers, harness.tuning.trip_bits) = (committee, 1, trip_bits);
+    let deposit = |(id, part): &(PartId, _)| (id.clone(), world.deposit(&id.name, part));
+    let start = Checkpoint { cursor: cursor.clone(), parts: parts.iter().map(deposit).collect() };
+    let statements = world.attempt(&harness, |party_index| {
+        let mut run = start.resume(party_index, job);
+        while !run.is_done() {
+            run.step(party_index.member).unwrap();
+        }
+        party_index.seal("the statements", &run.finish().statements)
+    });
+    let mut run = Run::resume(job, cursor, parts.clone()).unwrap();
+    let mut clear = Clear::new(2);
+    while !run.is_done() {
+        run.step(&mut clear).unwrap();
+    }
+    assert!(world.read(&statements) == run.finish().statements.to_bytes(), "two lanes give other statements");
     world
 }
 
