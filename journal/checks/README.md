@@ -23,6 +23,7 @@ These are the checks of [the promises](../../docs/promise-list.md), the reviews 
 - [Lives of firms](lives-of-firms.md)
 - [A check of payment runs and national e-invoices](a-check-of-payment-runs.md)
 - [A check of cash, and of paying once](a-check-of-cash-and-of-paying-once.md)
+- [The last search of firms](the-last-search-of-firms.md)
 
 ## Privacy and the protocol
 
