@@ -32,3 +32,20 @@ Every statement stayed as it was first shown, in the old folders and on new comp
 - The second scene's judge called four waits groundless. Each invoice had the amount of an earlier, paid one, which both releases hold back. The judge now knows that ground.
 
 **Not played:** workers, liars, faults beside the restarts, the auditor, browsers and systemd.
+
+## Again, on 0.3.0
+
+We repeated both scenes with the same seed on a release build of `969ef761`. They shared eight cores with builds and the CI's tests, and the host withheld about half of the processor time.
+
+| | |
+|---|---|
+| Across a run | Kept, in 768 s. All 560 saves during the restarts succeeded, and the slowest took 1.1 s. Each of the three runs equalled its rehearsal and the optimum. |
+| Firms' folders, with the restore | Kept, in 734 s. After the restore each firm gave `confirm --all`. |
+| `tools/upgrade-from-release` | It built 0.2.0, found this tree's build up to date, and started both scenes. We stopped it there for lack of time. The two results above come from its last command, given by hand, with an earlier build of `3c86571f`. |
+| The Debian package | Packed from the release programs and the CI's page, and unpacked outside the checkout, it cleared the night of `tools/check-installation`. Its `gridlock demo` reached the optimum. |
+| Earlier bugs in reading files | All 18 cases passed. |
+| Earlier ways to pay twice | Of 22 scripts, five passed. Four gave no verdict, as their night was not published within 240 s at that load. The other 13 were not run to their end. |
+| 33 other scripts for earlier bugs | Five passed: four of the six on large books and slow disks or links, and the one on who can read statements. One, on the disk that replaced books keep, was stopped unfinished. The other 27 were not run. |
+
+**Not run on 0.3.0:** `cargo run -- demo` in a clean clone, installing the package with `dpkg --install`, and the whole of `tools/check-installation`. We stopped that tool during `cargo install`.
+Those 27 scripts are on connectors (12), the operators' report (5), firms' folders of `f74d5809` (4), operators' commands and cutoffs (4), far servers, and many large uploads from one address.
