@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import judge
 from .cooperative import Cooperative, NotSetUp, Record
 from .scenes import SCENES
-from .scenes import bounds, clearing, distance, firms, histories, known, lasting, offices, outsiders, paying, payments, privacy, races, releases, restores, rolling, scale, servers, terms, totals, twice, workers  # noqa: F401 (that registers them)
+from .scenes import bounds, cash, clearing, distance, firms, histories, known, lasting, offices, outsiders, paying, payments, privacy, races, releases, restores, rolling, scale, servers, terms, totals, twice, workers  # noqa: F401 (that registers them)
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 SCENE_LIMIT_S = 1500
