@@ -14,6 +14,7 @@ import urllib.request
 from .. import files
 from ..cooperative import ALL, Firm, read, wait, with_limits, write
 from . import scene
+from .outsiders import with_members
 
 BAKER, MILLER, SUPPLIER = "DE526003832", "SI15012557", "DE136695976"
 CIRCLE = [("A", "B", 1, 10000), ("B", "A", 2, 7000)]
@@ -152,7 +153,7 @@ def stolen_key(c):
         c.expect("P59", "pay day" in told.stderr, "the new key is not told what the thief may have dropped")
         doubts = [it["code"] for it in told.saved["held_back"]]
         c.expect("P111", doubts == ["missing_marks"] * 2, f"with a book lost that may have withdrawn them, bills are held back as {doubts}")
-        c.expect("P46 P59", heir.insist("withdraw", "--undo", "--all"), "the new key cannot put its invoices back")
+        c.expect("P46 P59", heir.insist("confirm", "--all"), "the new key cannot put its invoices back")
         heir.save(CIRCLE, "--booked-through", 1, rows="P59")
         c.night()
         c.expect("P59", heir.set_off(2, 1) == 7000, "the new key's book did not take part")
@@ -179,7 +180,7 @@ def thief_sends_a_false_escrow(c):
 
 @scene("taking-part", minutes=2)
 def pay_days_reasons_and_secrets(c):
-    c.open(edit=lambda charter: charter.replace("gives_reasons = false", "gives_reasons = true"))
+    c.open(edit=lambda charter: with_members(charter).replace("gives_reasons = false", "gives_reasons = true"))
     a, b, silent = c.enrol("A", "B", "S")
     with c.storm():
         number, amount = "QX7Z4471902", 918_273_645
