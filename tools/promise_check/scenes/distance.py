@@ -9,15 +9,14 @@ from . import scene
 from .clearing import OPTIMUM
 
 
-@scene("slow-links", minutes=8)
-def two_liars_spoil_a_night_between_cities(c: Cooperative) -> None:
+def spoil_a_distant_night(c: Cooperative, firms: int) -> None:
     FarNetwork(round_trip_ms=10)
     c.host = lambda server: f"10.0.0.{server}"
     liars = c.random.sample(ALL, 2)
     c.needs_liar(liars[0], "--lies", "wrong-shares", "--accomplice", liars[1])
     c.needs_liar(liars[1], "--lies", "two-faced", "--accomplice", liars[0])
     c.open(names=lambda server: f"10.1.0.{server}")
-    c.populate(12, 120)
+    c.populate(firms, 10 * firms)
     c.require("P16 P24", c.simulate("send"), "not every book was saved")
     c.night("P16 P73", seconds=1200)
     for server, status in c.status().items():
@@ -33,3 +32,14 @@ def two_liars_spoil_a_night_between_cities(c: Cooperative) -> None:
     c.require("P3 P5 P6 P16", checked.returncode == 0, checked.stderr[-300:])
     optimum, total = map(int, checked.stdout.split())
     c.expect("P35", total >= optimum * (1 - 1e-5), f"the run set off {total} cents of {optimum}")
+
+
+@scene("slow-links", minutes=8)
+def two_liars_spoil_a_night_between_cities(c: Cooperative) -> None:
+    spoil_a_distant_night(c, 12)
+
+
+@scene("slow-links", minutes=12, is_slow=True)
+def two_liars_spoil_a_pilot_between_cities(c: Cooperative) -> None:
+    """Nights of over 128 firms have another circuit."""
+    spoil_a_distant_night(c, 150)
