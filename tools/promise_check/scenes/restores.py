@@ -153,6 +153,37 @@ def a_restore_that_two_liars_sign(c: Cooperative) -> None:
     play_a_restore(c, ["poisoner,false-receipts", "poisoner,replayer,wrong-shares"], do_liars_sign=True)
 
 
+@scene("restores", minutes=4)
+def two_signers_of_a_restore_never_start(c: Cooperative) -> None:
+    """It then takes all five others, of whom three have signed already."""
+    c.open()
+    a, b = c.enrol("A", "B")
+    debts = c.owe([("A", "B", 41, 100_000), ("B", "A", 900, 30_000)])
+    a.save(debts)
+    b.save(debts)
+    c.night()
+    order = c.random.sample(ALL, 7)
+    honest = order[2:]
+    back_up(c, honest[0])
+    c.kill(*ALL)
+    for server in ALL:
+        shutil.rmtree(f"server-{server}/data")
+    for signers, proposal in (order[:5], "first.json"), (honest, "second.json"):
+        c.kill(*honest)
+        for server in signers:
+            answer = sign(c, server, honest[0], proposal=proposal)
+            c.require("P148", answer, f"operator {server} cannot sign {proposal}: {answer.text[-300:]}")
+        for server in honest:
+            c.require("P148", operate(c, "restore", server, "--proposal", proposal), f"operator {server} cannot finish {proposal}")
+        c.start(*honest)
+        if c.serves(honest, 30 if signers != honest else PATIENCE_S):
+            break
+        c.record.add("figures", stuck=c.summary())
+    c.require("P148", c.serves(honest, 0), f"five honest operators have signed: {c.summary()}")
+    c.expect("P152", b.set_off(1, 41) == 30_000, "the kept statement is gone")
+    b.save(debts, "--booked-through", 0, rows="P148")
+
+
 @scene("restores", minutes=2)
 def all_seven_are_put_back_from_old_copies(c: Cooperative) -> None:
     c.open()
