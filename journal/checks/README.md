@@ -13,6 +13,7 @@ These are the checks of [the promises](../../docs/promise-list.md), the reviews 
 - [The check of the promises with carriers](check-of-the-promises-with-carriers.md)
 - [The check of the promises at c9880de4](the-last-check-of-the-promises.md)
 - [Fresh tests of aeb6ae80, and checks of the first fixes](checks-before-0.2.0.md)
+- [The promises since 0.2.0](the-promises-since-0.2.0.md)
 
 ## A firm's rules
 
