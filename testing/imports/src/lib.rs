@@ -138,9 +138,11 @@ fn no_files_import_each_other_in_a_circle() {
 #[test]
 fn a_planted_circle_is_found() {
     let sources = sources_of("crates/runner");
-    for planted in
-        ["use crate::{status::{self, Report}, worker,};", "use super::Runner;", "crate::attempt::serve()"]
-    {
+    for planted in [
+        "use crate::{status::{self, Report}, worker,};",
+        "use super::Runner;",
+        "crate::committee::attempt::serve()",
+    ] {
         let mut sources = sources.clone();
         sources.get_mut(&vec!["host".to_string()]).unwrap().push_str(planted);
         assert!(!entangled(&sources).is_empty(), "{planted} makes a circle");
