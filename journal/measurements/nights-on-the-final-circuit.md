@@ -21,7 +21,7 @@
 | Four machines, near, with a dead disk at 30% and a silent worker at 41% | `52956807` | 7401 | 3,339 | 1,750 | 0 |
 | Four machines, far, with a worker destroyed at 50% | `2fecdd39` | 7402 | 5,010 | 4,790 | 0 |
 
-The optima are 267,632,093,825 cents for seed 7402, and 272,610,885,587 for 7401. The first and third equalled their rehearsals. Those of the others were not done when this was written.
+The optima are 267,632,093,825 cents for seed 7402, and 272,610,885,587 for 7401. All four equalled their rehearsals.
 Later commits changed the circuit only for up to 262,144 firms. We did not try a million firms, since the aims for 400,000 are missed.
 
 ## One machine an operator
