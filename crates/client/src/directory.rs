@@ -49,8 +49,8 @@ use crate::{Error, SealedBook, files};
 /// Release f74d5809 wrote 1.
 pub const VERSION: u8 = 2;
 
-/// Of a change in the queue. Up to release 3c86571f that had the folder's.
-pub const CHANGE_VERSION: u8 = 3;
+/// Of a change in the queue. Up to release 3c86571f that had the folder's, and 63808975 wrote 3.
+pub const CHANGE_VERSION: u8 = 4;
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";

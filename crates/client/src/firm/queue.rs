@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Firm;
 use crate::directory::{CHANGE_VERSION, QUEUE};
-use crate::migrate::EarlierChange;
+use crate::migrate::{EarlierChange, fourth};
 use crate::rules::{Change, Export, Extent, Files, Key, Which};
 use crate::{Choices, Error};
 
@@ -140,6 +140,7 @@ impl Firm {
             if is_an_entry && own.iter().all(|entry| entry.name != name) {
                 let read = |version, bytes: &[u8]| match version {
                     CHANGE_VERSION => decode(bytes),
+                    3 => decode(bytes).map(|(base, change): (u64, fourth::Change)| (base, change.into())),
                     _ => decode(bytes).map(|(base, change): (u64, EarlierChange)| (base, change.into())),
                 };
                 match self.directory.read_versioned(&path_of(&name), CHANGE_VERSION, read) {

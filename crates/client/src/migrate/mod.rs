@@ -2,6 +2,7 @@
 
 mod first;
 mod folder;
+pub mod fourth;
 #[cfg(test)]
 mod tests;
 mod third;

@@ -1,0 +1,503 @@
+//! Backups of version 4, and the changes in the queue of their release, 63808975.
+//!
+//! A type that is imported here is still stored as it was then. Copy it to this file before you change its fields.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
+use gridlock_protocol::RunId;
+use serde::Deserialize;
+
+use crate::Choices;
+use crate::backup::{self, Total};
+use crate::rules::{
+    self, Barred, Bill, Cash, CashChange, Choosing, Closed, Confirmation, Credited, EInvoice, EvidenceKind,
+    ExportFile, Exported, Extent, Figure, Key, Moment, NetTransfer, OtherTransfer, OtherTransfers, Peak,
+    Quoted, Scope, Seen, Sender, Settled, Sighting, TakenCredit, Trace, Which,
+};
+
+#[derive(Deserialize)]
+struct Contents {
+    sheet: Sheet,
+    remarks: Vec<Remark>,
+}
+
+#[derive(Deserialize)]
+struct Remark {
+    held_back: Option<(Reason, RunId, Option<Doubt>)>,
+    unshown: Option<Total>,
+}
+
+/// Reads what is `packed` in a backup of this length.
+pub fn contents(packed: &[u8], backup_bytes: usize) -> Option<backup::Contents> {
+    let Contents { sheet, remarks } = backup::unpack(packed, backup_bytes)?;
+    let hold = |(reason, run, doubt): (Reason, RunId, Option<Doubt>)| rules::Hold {
+        reason: reason.into(),
+        run,
+        doubt: doubt.map(Into::into),
+    };
+    let remark = |Remark { held_back, unshown }| backup::Remark { held_back: held_back.map(hold), unshown };
+    Some(backup::Contents { sheet: sheet.into(), remarks: remarks.into_iter().map(remark).collect() })
+}
+
+#[derive(Deserialize)]
+pub struct Sheet {
+    choices: Choices,
+    due_within_days: Option<u16>,
+    padding: Padding,
+    booked: RunId,
+    ticked_off: RunId,
+    inferred_after: Option<RunId>,
+    may_be_booked: RunId,
+    newest_ms: u64,
+    unattended_from_ms: u64,
+    last_listed: Option<Day>,
+    amended_ms: u64,
+    given_ms: u64,
+    fresh_start: Option<Day>,
+    awaits_files: bool,
+    marks_lost_on: Option<Day>,
+    einvoices_forgotten_through: Option<Day>,
+    applied: Vec<u32>,
+    exports: Vec<ExportFile>,
+    peaks: Vec<Peak>,
+    traces: Vec<Trace>,
+    barred: Barred,
+    barred_as_paid: Barred,
+    paid_lost_on: Option<Day>,
+    settled: Settled,
+    payment_runs: Vec<PaymentRun>,
+    payment_runs_made: u32,
+    taken_credits: Vec<TakenCredit>,
+    other_transfers: OtherTransfers,
+    credits: BTreeMap<Key, u64>,
+    ids_of_credits: BTreeSet<String>,
+    guessed: BTreeSet<Key>,
+    rows: Vec<(Option<Key>, Row)>,
+    stops: BTreeMap<(Scope, bool), Stop>,
+    seen: Seen,
+    quoted: Quoted,
+    revision: u32,
+    doubt_ended_on: [Day; 2],
+    contents: Vec<(u32, Day)>,
+    refused: Option<Extent>,
+    exported_sides: [bool; 2],
+    listed_sides: [bool; 2],
+    recurring: Vec<Trace>,
+    cash: Option<Cash>,
+}
+
+impl From<Sheet> for rules::Sheet {
+    fn from(old: Sheet) -> Self {
+        let keyed =
+            |(key, row): (Option<Key>, Row)| Some((row.invoice.as_ref().map(Key::of).or(key)?, row.into()));
+        Self {
+            choices: old.choices,
+            due_within_days: old.due_within_days,
+            padding: old.padding,
+            booked: old.booked,
+            ticked_off: old.ticked_off,
+            inferred_after: old.inferred_after,
+            may_be_booked: old.may_be_booked,
+            newest_ms: old.newest_ms,
+            unattended_from_ms: old.unattended_from_ms,
+            last_listed: old.last_listed,
+            amended_ms: old.amended_ms,
+            given_ms: old.given_ms,
+            fresh_start: old.fresh_start,
+            awaits_files: old.awaits_files,
+            marks_lost_on: old.marks_lost_on,
+            einvoices_forgotten_through: old.einvoices_forgotten_through,
+            applied: old.applied,
+            exports: old.exports,
+            peaks: old.peaks,
+            traces: old.traces,
+            barred: old.barred,
+            barred_as_paid: old.barred_as_paid,
+            paid_lost_on: old.paid_lost_on,
+            settled: old.settled,
+            payment_runs: old.payment_runs.into_iter().map(Into::into).collect(),
+            payment_runs_made: old.payment_runs_made,
+            taken_credits: old.taken_credits,
+            other_transfers: old.other_transfers,
+            credits: old.credits,
+            ids_of_credits: old.ids_of_credits,
+            guessed: old.guessed,
+            rows: old.rows.into_iter().filter_map(keyed).collect(),
+            stops: old.stops.into_iter().map(|(scope, stop)| (scope, stop.into())).collect(),
+            seen: old.seen,
+            quoted: old.quoted,
+            revision: old.revision,
+            doubt_ended_on: old.doubt_ended_on,
+            contents: old.contents,
+            refused: old.refused,
+            exported_sides: old.exported_sides,
+            listed_sides: old.listed_sides,
+            recurring: old.recurring,
+            cash: old.cash,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Row {
+    invoice: Option<Invoice>,
+    exported: Option<Exported>,
+    einvoice: Option<EInvoice>,
+    dated: Option<Day>,
+    seen: Day,
+    pay_day: Option<Day>,
+    is_collected: bool,
+    is_withdrawn: bool,
+    paid: Option<Paid>,
+    closed: Option<Closed>,
+    credited: Option<Credited>,
+    out_after: RunId,
+    lacks_marks: bool,
+    doubts: Vec<Doubt>,
+    lowest_cents: Option<u64>,
+    agreed_through: RunId,
+    is_confirmed: bool,
+    is_no_namesake: bool,
+    recurs: bool,
+    last_billed: Option<(u64, Option<Day>)>,
+}
+
+impl From<Row> for rules::Row {
+    fn from(old: Row) -> Self {
+        Self {
+            invoice: old.invoice,
+            exported: old.exported,
+            einvoice: old.einvoice,
+            dated: old.dated,
+            seen: old.seen,
+            pay_day: old.pay_day,
+            is_collected: old.is_collected,
+            is_withdrawn: old.is_withdrawn,
+            paid: old.paid.map(Into::into),
+            closed: old.closed,
+            credited: old.credited,
+            out_after: old.out_after,
+            lacks_marks: old.lacks_marks,
+            doubts: old.doubts.into_iter().map(Into::into).collect(),
+            lowest_cents: old.lowest_cents,
+            agreed_through: old.agreed_through,
+            is_confirmed: old.is_confirmed,
+            is_no_namesake: old.is_no_namesake,
+            recurs: old.recurs,
+            last_billed: old.last_billed,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Paid {
+    on: Day,
+    awaits_entry: bool,
+    figure: Option<Figure>,
+    outdated_cents: Option<u64>,
+    way: Way,
+}
+
+#[derive(Deserialize)]
+enum Way {
+    ByHand,
+    Reserved,
+    InRun { run: u32, cents: u64, credit_cents: u64, rest_cents: u64 },
+}
+
+impl From<Paid> for rules::Paid {
+    fn from(Paid { on, awaits_entry, figure, outdated_cents, way }: Paid) -> Self {
+        let way = match way {
+            Way::ByHand => rules::Way::ByHand,
+            Way::Reserved => rules::Way::Reserved,
+            Way::InRun { run, cents, credit_cents, rest_cents } => {
+                rules::Way::InRun(rules::Transfer { run, cents, credit_cents, rest_cents })
+            }
+        };
+        Self { on, awaits_entry, figure, outdated_cents, way }
+    }
+}
+
+#[derive(Deserialize)]
+struct PaymentRun {
+    number: u32,
+    request: u64,
+    day: Day,
+    bills: usize,
+    others_digest: u32,
+}
+
+impl From<PaymentRun> for rules::PaymentRun {
+    fn from(PaymentRun { number, request, day, bills, others_digest }: PaymentRun) -> Self {
+        Self { number, request, day, bills, others_digest }
+    }
+}
+
+#[derive(Deserialize)]
+struct Stop {
+    doubt: Doubt,
+    day: Day,
+    came_ms: u64,
+    is_answered: bool,
+}
+
+impl From<Stop> for rules::Stop {
+    fn from(Stop { doubt, day, came_ms, is_answered }: Stop) -> Self {
+        Self { doubt: doubt.into(), day, came_ms, is_answered }
+    }
+}
+
+#[derive(Deserialize)]
+enum Doubt {
+    WentThroughPay,
+    RestOfARun(u32),
+    Note { day: Day, cents: Option<u64> },
+    LateSetoff(RunId),
+    LowerSince,
+    Payment { day: Day, cents: Option<u64> },
+    Unread(Day),
+    UnclearRow,
+    Risen { from_cents: u64 },
+    NotItsRemainder { run: RunId, left_cents: u64 },
+    Beside,
+    StillListed,
+    CreditGone,
+    CreditAway { cents: u64 },
+    OldList,
+    LeftTheList,
+    PaidLikeItsSetoff(RunId),
+    BilledAnew,
+    AnotherId,
+    Inherited,
+}
+
+impl From<Doubt> for rules::Doubt {
+    fn from(old: Doubt) -> Self {
+        match old {
+            Doubt::WentThroughPay => Self::WentThroughPay,
+            Doubt::RestOfARun(run) => Self::RestOfARun(run),
+            Doubt::Note { day, cents } => Self::Note { day, cents },
+            Doubt::LateSetoff(run) => Self::LateSetoff(run),
+            Doubt::LowerSince => Self::LowerSince,
+            Doubt::Payment { day, cents } => Self::Payment { day, cents },
+            Doubt::Unread(day) => Self::Unread(day),
+            Doubt::UnclearRow => Self::UnclearRow,
+            Doubt::Risen { from_cents } => Self::Risen { from_cents },
+            Doubt::NotItsRemainder { run, left_cents } => Self::NotItsRemainder { run, left_cents },
+            Doubt::Beside => Self::Beside,
+            Doubt::StillListed => Self::StillListed,
+            Doubt::CreditGone => Self::CreditGone,
+            Doubt::CreditAway { cents } => Self::CreditAway { cents },
+            Doubt::OldList => Self::OldList,
+            Doubt::LeftTheList => Self::LeftTheList,
+            Doubt::PaidLikeItsSetoff(run) => Self::PaidLikeItsSetoff(run),
+            Doubt::BilledAnew => Self::BilledAnew,
+            Doubt::AnotherId => Self::AnotherId,
+            Doubt::Inherited => Self::Inherited,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+enum Reason {
+    Withdrawn,
+    Paid,
+    Closed,
+    Credited,
+    AwaitsFiles,
+    DoesNotAddUp,
+    MayBeBooked,
+    BilledAnew,
+    PaidUnderAnotherId,
+    MissingMarks,
+    Raised,
+    Shortfall,
+    MissingStatement,
+    MissingBook,
+    NotDue,
+}
+
+impl From<Reason> for rules::Reason {
+    fn from(old: Reason) -> Self {
+        match old {
+            Reason::Withdrawn => Self::Withdrawn,
+            Reason::Paid => Self::Paid,
+            Reason::Closed => Self::Closed,
+            Reason::Credited => Self::Credited,
+            Reason::AwaitsFiles => Self::AwaitsFiles,
+            Reason::DoesNotAddUp => Self::DoesNotAddUp,
+            Reason::MayBeBooked => Self::MayBeBooked,
+            Reason::BilledAnew => Self::BilledAnew,
+            Reason::PaidUnderAnotherId => Self::PaidUnderAnotherId,
+            Reason::MissingMarks => Self::MissingMarks,
+            Reason::Raised => Self::Raised,
+            Reason::Shortfall => Self::Shortfall,
+            Reason::MissingStatement => Self::MissingStatement,
+            Reason::MissingBook => Self::MissingBook,
+            Reason::NotDue => Self::NotDue,
+        }
+    }
+}
+
+/// One in a queue.
+#[derive(Deserialize)]
+pub enum Change {
+    Files(Box<Files>),
+    Withdraw(Which),
+    Pay(Paying),
+    Undo(Which),
+    Confirm(Confirmation),
+    PayDay(Which, Option<Day>),
+    Choose(Choosing),
+    Pad(Padding),
+    Migrate(Box<Sheet>),
+    CancelPaymentRun(u32),
+    DueWithin(Option<u16>),
+    Cash(CashChange),
+}
+
+impl From<Change> for rules::Change {
+    fn from(old: Change) -> Self {
+        match old {
+            Change::Files(files) => Self::Files((*files).into()),
+            Change::Withdraw(which) => Self::Withdraw(which),
+            Change::Pay(paying) => Self::Pay(paying.into()),
+            Change::Undo(which) => Self::Undo(which),
+            Change::Confirm(confirmation) => Self::Confirm(confirmation),
+            Change::PayDay(which, day) => Self::PayDay(which, day),
+            Change::Choose(choosing) => Self::Choose(choosing),
+            Change::Pad(padding) => Self::Pad(padding),
+            Change::Migrate(sheet) => Self::Migrate(Box::new((*sheet).into())),
+            Change::CancelPaymentRun(number) => Self::CancelPaymentRun(number),
+            Change::DueWithin(days) => Self::DueWithin(days),
+            Change::Cash(change) => Self::Cash(change),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Paying {
+    bills: Vec<Bill>,
+    booked: Option<RunId>,
+    request: Option<u64>,
+    net_transfers: Vec<NetTransfer>,
+    other_transfers: Vec<OtherTransfer>,
+}
+
+impl From<Paying> for rules::Paying {
+    fn from(Paying { bills, booked, request, net_transfers, other_transfers }: Paying) -> Self {
+        Self { bills, booked, request, net_transfers, other_transfers }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Files {
+    sender: Sender,
+    given: Moment,
+    extent: Extent,
+    booked: Option<RunId>,
+    is_as_stated: bool,
+    exports: Vec<Export>,
+    einvoices: Vec<Invoice>,
+    references: BTreeSet<(Key, String)>,
+    collected: BTreeSet<Key>,
+    evidence: Vec<Evidence>,
+    closed: Vec<Key>,
+    respelled: BTreeSet<(u64, u64)>,
+    has_a_booking_row: bool,
+}
+
+impl From<Files> for rules::Files {
+    fn from(old: Files) -> Self {
+        Self {
+            sender: old.sender,
+            given: old.given,
+            extent: old.extent,
+            booked: old.booked,
+            is_as_stated: old.is_as_stated,
+            exports: old.exports.into_iter().map(Into::into).collect(),
+            einvoices: old.einvoices,
+            references: old.references,
+            collected: old.collected,
+            evidence: old.evidence.into_iter().map(Into::into).collect(),
+            closed: old.closed,
+            respelled: old.respelled,
+            has_a_booking_row: old.has_a_booking_row,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Export {
+    name: String,
+    id: u64,
+    written: Moment,
+    is_from_a_folder: bool,
+    invoices: Vec<Invoice>,
+    credits: Vec<(Key, u64)>,
+    ids_of_credits: BTreeSet<String>,
+    other_rows: Vec<Key>,
+    side: Option<Side>,
+    guessed: BTreeSet<Key>,
+    unclear: BTreeSet<Scope>,
+    contents: Option<u32>,
+}
+
+impl From<Export> for rules::Export {
+    fn from(old: Export) -> Self {
+        Self {
+            name: old.name,
+            id: old.id,
+            written: old.written,
+            is_from_a_folder: old.is_from_a_folder,
+            invoices: old.invoices,
+            credits: old.credits,
+            ids_of_credits: old.ids_of_credits,
+            other_rows: old.other_rows,
+            side: old.side,
+            guessed: old.guessed,
+            unclear: old.unclear,
+            contents: old.contents,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Evidence {
+    id: u64,
+    sighting: Sighting,
+    file: u64,
+    kind: EvidenceKind,
+    side: Side,
+    partner: Option<FirmTag>,
+    partner_name: String,
+    numbers: Vec<u64>,
+    words: Vec<u64>,
+    cents: Option<u64>,
+    credit_note: Option<u64>,
+    entry_cents: Option<u64>,
+    text: String,
+    day: Option<Day>,
+}
+
+impl From<Evidence> for rules::Evidence {
+    fn from(old: Evidence) -> Self {
+        Self {
+            id: old.id,
+            sighting: old.sighting,
+            file: old.file,
+            kind: old.kind,
+            side: old.side,
+            partner: old.partner,
+            partner_name: old.partner_name,
+            numbers: old.numbers,
+            words: old.words,
+            cents: old.cents,
+            credit_note: old.credit_note,
+            entry_cents: old.entry_cents,
+            text: old.text,
+            day: old.day,
+        }
+    }
+}
