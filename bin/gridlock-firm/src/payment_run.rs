@@ -6,7 +6,8 @@ use std::collections::HashMap;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{
-    Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Severity, Source,
+    Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Rows, Severity, Source,
+    is_plain_transfer,
 };
 use gridlock_client::BillToPay;
 use gridlock_client::rules::{
@@ -155,7 +156,7 @@ impl Plan {
                 left_out.extend(repeats::keep_only(&mut proposal, &others));
                 let by_key =
                     HashMap::<Key, u64>::from_iter(paying.bills.iter().map(|it| it.key).zip(amounts));
-                let (file, amounts) = proposal.rewrite(|it| by_key[&as_bill(it).key()]);
+                let (file, amounts) = proposal.rewrite(|it| by_key[&as_bill(it).key()])?;
                 take_off_its_credits(&proposal, &amounts, &mut transfers);
                 (file, amounts)
             }
@@ -172,7 +173,8 @@ impl Plan {
                     orders,
                 });
                 let own = accounts.own.unwrap_or_default();
-                (orders.map(|it| if is_csv { it.to_csv() } else { it.to_pain(&payer, &own) }), amounts)
+                let file = orders.map(|it| if is_csv { Ok(it.to_csv()) } else { it.to_pain(&payer, &own) });
+                (file.transpose()?, amounts)
             }
         };
         let mut paid = Vec::new();
@@ -259,10 +261,15 @@ fn read_proposal(
 ) -> Result<(Vec<BillToPay>, Form)> {
     let view = session.firm.view(None)?;
     let listed = Vec::from_iter(view.lines.iter().map(|it| (&it.invoice, it.left_cents)));
-    let proposal = Proposal::read(source, session.currency(), &listed, payees, &session.settings()?)
-        .map_err(|finding| {
-            Failure::new("findings", format!("nothing was taken out, so pay nothing. {finding}"))
-        })?;
+    let credits = session.firm.sheet()?.credits;
+    let credit = |id: &str, number: &str| {
+        let row = BillToPay { counterparty: id.to_owned(), number: number.to_owned(), amount_cents: None };
+        credits.get(&row.key()).copied()
+    };
+    let rows = Rows { listed: &listed, credit: &credit };
+    let proposal = Proposal::read(source, session.currency(), rows, payees, &session.settings()?).map_err(
+        |finding| Failure::new("findings", format!("nothing was taken out, so pay nothing. {finding}")),
+    )?;
     let mut bills = Vec::new();
     let mut unknown = Vec::new();
     for transfer in &proposal.transfers {
@@ -328,6 +335,14 @@ fn make_orders(
                 continue;
             }
         };
+        let own = accounts.own.as_deref().unwrap_or_default();
+        if !request.is_csv && !payee.is_collected && !is_plain_transfer(own, &account, &payee.reference) {
+            let why = format!(
+                "a bank needs more than its e-invoice gives to pay {account}. Write a .csv, or use your ledger's proposal"
+            );
+            left_out.push(omission(&bill, "no_plain_transfer", &why));
+            continue;
+        }
         let BillToPay { counterparty, number, .. } = bill.clone();
         orders.push(Order {
             counterparty,
@@ -358,8 +373,8 @@ fn omission(bill: &BillToPay, code: &str, why: &str) -> Value {
 }
 
 fn omission_of_unclear(transfer: &gridlock_bookkeeping::Transfer) -> Value {
-    let why = "its text and its amount do not show which bills it pays, or an earlier transfer has one of them. Send your \
-               open invoices and repeat this, or `pay` those bills by their numbers";
+    let why = "the bills and credits that it names are not all in your book, do not add up, or are in an earlier transfer. \
+               Send your open invoices and repeat this, or `pay` those bills by their numbers";
     let message = format!("Left out: {}, since {why}.", repeats::name(transfer));
     json!({"line": transfer.line, "code": "unclear_transfer", "message": message})
 }

@@ -130,6 +130,14 @@ pub enum Problem {
     TooLong(&'static str),
     #[error("the file's total is {stated}, but its rows add up to {summed}. Was it cut or edited?")]
     WrongTotal { stated: Money, summed: Money },
+    #[error("the file counts \"{stated}\" transfers here, but has {counted}. Was it cut or edited?")]
+    WrongCount { stated: String, counted: usize },
+    #[error("this transfer's remittances do not add up to its amount")]
+    WrongRemittances,
+    #[error(
+        "a letter here is not in the encoding that the file declares, so a bank would not get it. Export the file as UTF-8"
+    )]
+    LostLetter,
     #[error("no firm id is known for \"{0}\". Give its id, or say that it is not a member")]
     UnknownContact(String),
     #[error("{}", .0.asked())]
@@ -331,7 +339,7 @@ impl Problem {
             Self::UnknownEncoding { .. } => ("unknown_encoding", Error),
             Self::UnknownColumns | Self::Empty => ("unknown_columns", Error),
             Self::UnknownSide => ("unknown_side", Error),
-            Self::BadXml(_) => ("bad_xml", Error),
+            Self::BadXml(_) | Self::LostLetter => ("bad_xml", Error),
             Self::OpenQuote | Self::WrongWidth { .. } | Self::BadSide(_) => ("bad_row", Error),
             Self::Missing(_) => ("missing_field", Error),
             Self::BadAmount(_) | Self::AmbiguousAmount(_) | Self::SplitAmount(_) | Self::TooLarge(_) => {
@@ -340,7 +348,9 @@ impl Problem {
             Self::Uncalculated(_) => ("bad_row", Error),
             Self::TooLong(_) => ("too_long", Error),
             Self::DamagedNumber(_) | Self::DamagedId(_) => ("damaged_number", Error),
-            Self::WrongTotal { .. } => ("wrong_total", Error),
+            Self::WrongTotal { .. } | Self::WrongCount { .. } | Self::WrongRemittances => {
+                ("wrong_total", Error)
+            }
             Self::UnknownContact(_) | Self::TwoIds { .. } => ("unknown_contact", Error),
             Self::UnknownMeaning(_)
             | Self::UnknownUnit(_)

@@ -73,9 +73,9 @@ impl Partners {
     }
 
     /// The invoices with this number, and the one that asks for this reference. One that several ask for names none.
-    pub fn numbered(&self, text: &str) -> impl Iterator<Item = &Identity> + use<'_> {
+    pub fn numbered(&self, text: &str) -> impl Iterator<Item = &BTreeSet<Identity>> + use<'_> {
         let asking = unpadded(text).and_then(|it| self.by_reference.get(&it)).filter(|it| it.len() == 1);
-        self.by_number.get(&normalise_number(text)).into_iter().chain(asking).flatten()
+        self.by_number.get(&normalise_number(text)).into_iter().chain(asking)
     }
 
     /// Whether an e-invoice asks for this reference, and none has it as its number.
@@ -108,6 +108,15 @@ impl Partners {
     pub fn total(&self, side: Side, id: &str) -> u64 {
         self.totals.get(&(side, id.to_owned())).copied().unwrap_or(0)
     }
+}
+
+/// Those of these invoices that are one firm's, on one side.
+pub(crate) fn of_firm<'a>(
+    all: &'a BTreeSet<Identity>,
+    side: Side,
+    id: &str,
+) -> impl Iterator<Item = &'a Identity> {
+    all.range((side, id.to_owned(), String::new())..).take_while(move |it| it.0 == side && it.1 == id)
 }
 
 fn without_legal_form(name: &str) -> String {

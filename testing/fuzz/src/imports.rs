@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use gridlock_book::{Book, Line, Padding, normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{
-    Firm, Heading, Item, Proposal, Settings, Source, Statement, import, read_contacts,
+    Firm, Heading, Item, Proposal, Rows, Settings, Source, Statement, import, read_contacts,
 };
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
@@ -107,7 +107,7 @@ pub const PROPOSAL: Target = Target {
                 "<CdtTrfTxInf><Amt><InstdAmt Ccy='EUR'>12.50</InstdAmt></Amt><Cdtr><Nm>{payee}</Nm></Cdtr><RmtInf>{remittance}</RmtInf></CdtTrfTxInf>"
             )
         };
-        let structured = "<Strd><RfrdDocInf><Nb>7</Nb></RfrdDocInf><RfrdDocAmt><RmtdAmt>12.50</RmtdAmt></RfrdDocAmt></Strd>";
+        let structured = "<Strd><RfrdDocInf><Nb>INV-42</Nb></RfrdDocInf><RfrdDocAmt><RmtdAmt>12.50</RmtdAmt></RfrdDocAmt></Strd>";
         let transfers = [
             transfer("Miller", "<Ustrd>INV-42</Ustrd>"),
             transfer("Miller", structured),
@@ -129,13 +129,16 @@ pub const PROPOSAL: Target = Target {
             Proposal::read(
                 &Source::new("run.xml", bytes.into()),
                 "EUR",
-                &[(&items[0].invoice, 250)],
+                Rows {
+                    listed: &[(&items[0].invoice, 250)],
+                    credit: &|_, number| (number == "8").then_some(100),
+                },
                 &Default::default(),
                 &settings,
             )
         };
         let Ok(proposal) = read(input) else { return };
-        let (file, mut amounts) = proposal.rewrite(|bill| bill.cents / 2);
+        let (file, mut amounts) = proposal.rewrite(|bill| bill.cents / 2).unwrap();
         assert!(proposal.transfers.iter().zip(&amounts).all(|(it, &cents)| cents <= it.cents));
         amounts.retain(|&cents| cents > 0);
         let written = file.map(|it| read(it.as_bytes()).unwrap().transfers).unwrap_or_default();

@@ -104,8 +104,9 @@ fn nor_does_a_proposal_with_other_bills() {
     assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE2:credit_taken");
     a.send("RE2=70");
     assert_eq!(a.offer(), "RE2=70");
-    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["RE2:credit_taken", "975"]);
+    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], [":unclear_transfer", "975"]);
     a.run("pay --cancel 1");
+    a.send("RE2=70 G1=-25");
     assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["", "45"]);
 }
 
@@ -123,14 +124,14 @@ fn nor_does_a_proposal_after_a_run_by_the_day_or_by_a_table() {
 
 #[test]
 fn nor_under_another_number_or_as_a_discount_on_two_bills() {
-    for credit in ["", "G1"] {
+    for (credit, code) in [("", ":unclear_transfer"), ("G1", "RE2:credit_taken")] {
         let a = Desk::new();
         a.run("contact Bravo B");
         a.send(&format!("RE1=1000 RE2=700@{0} RE3=300@{0} {credit}=-25", a.date(1)));
         a.run(&due_by(&a, 0));
-        assert_eq!([lines(&a), net_of_g1(&a, "RE2", 700, 25)], ["RE1=975", "RE2:credit_taken"]);
+        assert_eq!([lines(&a), net_of_g1(&a, "RE2", 700, 25)], ["RE1=975", code]);
         propose(&a, "M", &[("Bravo", "975.00", "RE2 RE3 less G1")]);
-        assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE2:credit_taken RE3:credit_taken");
+        assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), ":unclear_transfer");
     }
 }
 
@@ -308,18 +309,19 @@ fn a_credit_note_that_has_lowered_an_einvoice_is_not_taken_by_a_proposal() {
     a.run("send inbox");
     a.run(&due_by(&a, 20));
     assert_eq!(lines(&a), "41=700 42=50");
-    assert_eq!(net_of_g1(&a, "RE43", 500, 200), "RE43:credit_taken");
+    assert_eq!(net_of_g1(&a, "RE43", 500, 200), ":unclear_transfer");
 }
 
 #[test]
-fn nor_one_that_a_proposal_has_taken_by_its_einvoice() {
+fn a_proposal_does_not_take_an_einvoices_credit_note_off_another_bill() {
     let a = with_a_credited_einvoice();
     a.run("contact Bravo B");
     issue(&a, "RE43=500", 40, "");
     a.run("send inbox");
-    assert_eq!([net_of_g1(&a, "RE43", 500, 200), transfers(&a)], ["", "300"]);
+    assert_eq!(net_of_g1(&a, "RE43", 500, 200), ":unclear_transfer");
+    assert!(!a.path("run.xml").exists());
     a.run(&due_by(&a, 20));
-    assert!(!lines(&a).contains("41=700"), "{}", lines(&a));
+    assert_eq!(lines(&a), "41=700 42=50");
 }
 
 #[test]

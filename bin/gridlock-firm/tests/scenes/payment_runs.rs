@@ -76,7 +76,10 @@ pub fn propose(a: &Desk, id: &str, transfers: &[(&str, &str, &str)]) {
              </Amt><Cdtr><Nm>{payee}</Nm></Cdtr><RmtInf>{text}</RmtInf></CdtTrfTxInf></PmtInf>"
         )
     };
-    let header = format!("<GrpHdr><MsgId>{id}</MsgId><NbOfTxs>0</NbOfTxs><CtrlSum>0</CtrlSum></GrpHdr>");
+    let (count, sum) =
+        (transfers.len(), transfers.iter().map(|it| it.1.parse::<f64>().unwrap_or(0.0)).sum::<f64>());
+    let header =
+        format!("<GrpHdr><MsgId>{id}</MsgId><NbOfTxs>{count}</NbOfTxs><CtrlSum>{sum:.2}</CtrlSum></GrpHdr>");
     let payments = String::from_iter(transfers.iter().map(payment));
     a.write(
         "proposal.xml",
@@ -209,12 +212,15 @@ fn a_proposal_is_lowered_in_place_and_its_other_transfers_pass() {
 fn a_transfer_is_paid_only_if_its_text_and_its_amount_show_its_bills() {
     let [first, second] =
         [("RE1", "1000.00"), ("RE2", "50.00")].map(|it| document("CINV", it.0, "RmtdAmt", it.1));
-    let structured = first + &second + &document("CREN", "G1", "CdtNoteAmt", "25.00");
+    let structured = first + &second;
+    let with_an_unlisted_credit = structured.clone() + &document("CREN", "G1", "CdtNoteAmt", "25.00");
     for (payee, euros, text, paid, offer) in [
         ("Bravo", "1120.00", "RE1, RE2 and RE3", "670", "RE4=300"),
-        ("Bravo", "1048.60", "RE1 RE3 less discount", "648.60", "RE4=300"),
+        ("Bravo", "980.00", "RE1 less discount", "580", "RE3=70 RE4=300"),
+        ("Bravo", "1048.60", "RE1 RE3 less discount", "", "RE1=600 RE3=70 RE4=300"),
         ("Bravo", "500.00", "RE1 on account", "100", "RE3=70 RE4=300"),
-        ("Bravo", "1025.00", &*structured, "575", "RE3=70 RE4=300"),
+        ("Bravo", "1050.00", &*structured, "600", "RE3=70 RE4=300"),
+        ("Bravo", "1025.00", &*with_an_unlisted_credit, "", "RE1=600 RE3=70 RE4=300"),
         ("Bravo", "1070.00", "RE1", "", "RE1=600 RE3=70 RE4=300"),
         ("Bravo", "300.00", "RE1", "", "RE1=600 RE3=70 RE4=300"),
         ("Bravo", "500.00", "RE1 20270099", "", "RE1=600 RE3=70 RE4=300"),

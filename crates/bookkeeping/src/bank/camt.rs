@@ -19,8 +19,14 @@ pub(crate) const FORMAT: &str = "bank statement (camt)";
 
 const STATEMENTS: [&str; 3] = ["BkToCstmrStmt/Stmt", "BkToCstmrAcctRpt/Rpt", "BkToCstmrDbtCdtNtfctn/Ntfctn"];
 const AMOUNTS: [&str; 3] = ["AmtDtls/InstdAmt/Amt", "AmtDtls/TxAmt/Amt", "Amt"];
-const TEXTS: [&str; 4] =
-    ["RmtInf/Strd/RfrdDocInf/Nb", "RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Strd/AddtlRmtInf", "AddtlTxInf"];
+const TEXTS: [&str; 6] = [
+    "RmtInf/Strd/RfrdDocInf/Nb",
+    "RmtInf/Strd/RfrdDocInf/RfrdDocNb",
+    "RmtInf/Strd/CdtrRefInf/Ref",
+    "RmtInf/Strd/CdtrRefInf/CdtrRef",
+    "RmtInf/Strd/AddtlRmtInf",
+    "AddtlTxInf",
+];
 const CODES: [&str; 4] = ["BkTxCd/Domn/Fmly/Cd", "BkTxCd/Domn/Fmly/SubFmlyCd", "BkTxCd/Prtry/Cd", "Purp/Cd"];
 /// Of a transfer, a direct debit or a cheque that has come back, or has been reversed.
 const RETURN_CODES: [&str; 8] = ["RRTN", "UPDD", "ARET", "RPCR", "RCDD", "PRDD", "UPCQ", "AREV"];

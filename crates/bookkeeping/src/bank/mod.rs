@@ -1,12 +1,15 @@
 //! Bank statements as [evidence](Evidence). `camt` reads one file, and `purpose` an entry's text. What goes to a bank
-//! is in `proposal` and `orders`.
+//! is in `proposal` and `lowering`, or `orders` and `sepa`, and `pain` checks both.
 //!
 //! Nothing here decides which invoice is paid. A guess, such as an equal amount, only keeps evidence from fitting.
 
 pub(crate) mod camt;
+mod lowering;
 pub(crate) mod orders;
+mod pain;
 pub(crate) mod proposal;
 mod purpose;
+pub(crate) mod sepa;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -104,7 +107,7 @@ impl<'a> Teller<'a> {
         let is_answered = self.was_answered(payment.side, &payment.description());
         let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
         if ids.is_empty() && !(is_answered || payment.pays_no_invoice || contact(&party) == Some(None)) {
-            let named = mentions.invoices.iter().filter(|it| it.0 == payment.side).map(|it| &it.2);
+            let named = mentions.numbers(true).flatten().filter(|it| it.0 == payment.side).map(|it| &it.2);
             let quotes = BTreeSet::from_iter(named.chain(&mentions.words)).into_iter().cloned().collect();
             self.evidence.push(Evidence { quotes, cents: payment.cents, ..entry });
             return self.ask_about(payment, party, place);
@@ -118,13 +121,12 @@ impl<'a> Teller<'a> {
             self.passed_over.push(Evidence { quotes, entry_cents, ..entry.clone() });
         }
         for id in ids.union(&suspects) {
-            let quoted =
-                Vec::from_iter(mentions.invoices.union(&mentions.perhaps).copied().filter(|it| it.1 == *id));
+            let quoted = Vec::from_iter(mentions.of_firm(id, false));
             let on_its_side = quoted.iter().filter(|it| it.0 == payment.side);
             let named_cents = on_its_side.map(|it| self.partners.amount(it)).fold(0, u64::saturating_add);
             // Its text may have a quantity for a number, or a slip of the pen.
             let may_be_for_another = payment.cents != Some(named_cents)
-                && (quoted.iter().any(|it| !mentions.invoices.contains(it))
+                && (mentions.of_firm(id, true).len() < quoted.len()
                     || self.with_its_amount(payment).any(|it| it.1 == *id && !quoted.contains(&it)));
             let is_its_party = ids.len() == 1 && ids.contains(id);
             let cents = payment.cents.filter(|_| is_its_party && !may_be_for_another);
@@ -148,7 +150,7 @@ impl<'a> Teller<'a> {
 
     /// The firms that it may be for, whoever its party is.
     fn suspects(&self, payment: &Payment, mentions: &Mentions) -> BTreeSet<String> {
-        let quoted = mentions.invoices.iter().copied().filter(|it| it.0 == payment.side);
+        let quoted = mentions.numbers(true).flatten().filter(|it| it.0 == payment.side);
         let invoices = quoted.chain(self.with_its_amount(payment));
         invoices.map(|it| &it.1).chain(mentions.firms.iter().copied()).cloned().collect()
     }

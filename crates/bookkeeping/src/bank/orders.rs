@@ -3,11 +3,12 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
-use crate::Money;
+use super::pain;
+use super::sepa::{has_check_digits, is_in_the_eea, latin, structured_reference};
 use crate::markup::{cell, element, group, text};
-use crate::partners::modulo_97;
 use crate::record::Clues;
 use crate::settings::key;
+use crate::{Money, Problem};
 
 const HEADER: &str = "date,counterparty,name,number,currency,pay,account,reference,payment_run";
 
@@ -40,13 +41,6 @@ pub fn plain_iban(text: &str) -> Option<String> {
     Some(key(text)).filter(|it| (15..=34).contains(&it.len()) && has_check_digits(it))
 }
 
-/// Two letters, two digits and the rest, as in an IBAN and in a reference by ISO 11649.
-fn has_check_digits(code: &str) -> bool {
-    matches!(code.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z', b'0'..=b'9', b'0'..=b'9', ..])
-        && code.is_ascii()
-        && modulo_97(&format!("{}{}", &code[4..], &code[..4])) == 1
-}
-
 /// All the transfers of one run.
 pub struct Orders {
     /// The run's number.
@@ -74,8 +68,8 @@ pub struct Order {
 }
 
 impl Orders {
-    /// As pain.001.001.09, from this IBAN.
-    pub fn to_pain(&self, payer: &str, account: &str) -> String {
+    /// As pain.001.001.09, from this IBAN. Each order must be [a plain transfer](crate::is_plain_transfer).
+    pub fn to_pain(&self, payer: &str, account: &str) -> Result<String, Problem> {
         let total = Money::total(self.orders.iter().map(|it| u128::from(it.cents)).sum());
         let sums =
             element("NbOfTxs", self.orders.len().to_string()) + &element("CtrlSum", format!("{total:#}"));
@@ -83,16 +77,16 @@ impl Orders {
             element("MsgId", &self.message_id),
             element("CreDtTm", format!("{}T00:00:00", self.date)),
             sums.clone(),
-            text("InitgPty/Nm", payer, 70),
+            latin("InitgPty/Nm", payer, 70),
         ];
-        let is_sepa = self.currency == "EUR";
+        let is_sepa = self.currency == "EUR" && is_in_the_eea(account);
         let mut payment = vec![element("PmtInfId", &self.message_id), element("PmtMtd", "TRF")];
         // A statement that shows only the sum could be for any bill.
         payment.extend([element("BtchBookg", "false"), sums]);
         payment.extend(is_sepa.then(|| element("PmtTpInf/SvcLvl/Cd", "SEPA")));
         payment.extend([
             element("ReqdExctnDt/Dt", self.date.to_string()),
-            text("Dbtr/Nm", payer, 70),
+            latin("Dbtr/Nm", payer, 70),
             element("DbtrAcct/Id/IBAN", account),
             element("DbtrAgt/FinInstnId/Othr/Id", "NOTPROVIDED"),
         ]);
@@ -100,7 +94,9 @@ impl Orders {
         payment.extend(self.orders.iter().map(|it| it.to_pain(&self.currency)));
         let root = "Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pain.001.001.09\"/CstmrCdtTrfInitn";
         let message = [group("GrpHdr", &header), group("PmtInf", &payment)];
-        format!("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n{}", group(root, &message))
+        let file = format!("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n{}", group(root, &message));
+        pain::check(&file).map_err(|it| it.1)?;
+        Ok(file)
     }
 
     /// With a byte order mark, for Excel. It has no column that would make it a list of open items.
@@ -117,17 +113,15 @@ impl Orders {
 
 impl Order {
     fn to_pain(&self, currency: &str) -> String {
-        let reference = key(&self.reference);
-        let remittance = if reference.starts_with("RF")
-            && reference.len() <= 25
-            && has_check_digits(&reference)
-        {
-            group("RmtInf/Strd/CdtrRefInf", &[element("Tp/CdOrPrtry/Cd", "SCOR"), element("Ref", reference)])
-        } else if reference == key(&self.number) {
-            text("RmtInf/Ustrd", &self.number, 140)
-        } else {
-            text("RmtInf/Ustrd", &format!("{} {}", self.reference, self.number), 140)
+        let free_text = || {
+            let is_the_number = key(&self.reference) == key(&self.number);
+            latin(
+                "RmtInf/Ustrd",
+                &format!("{} {}", if is_the_number { "" } else { &self.reference }, self.number),
+                140,
+            )
         };
+        let remittance = structured_reference(&self.reference, &self.account).unwrap_or_else(free_text);
         // SEPA allows few letters in an id. The bank's statement repeats it, and so names the bill.
         let id = self.number.replace(|it: char| !it.is_ascii_alphanumeric(), "-");
         let amount =
@@ -136,7 +130,7 @@ impl Order {
         let transfer = [
             text("PmtId/EndToEndId", &id, 35),
             element(&amount, format!("{:#}", Money::cents(self.cents))),
-            text("Cdtr/Nm", name, 70),
+            latin("Cdtr/Nm", name, 70),
             element("CdtrAcct/Id/IBAN", &self.account),
             remittance,
         ];

@@ -1,32 +1,31 @@
-//! A ledger's own payment proposal, in any version of ISO 20022's pain.001.
+//! What each transfer of a ledger's own payment proposal is for.
 //!
-//! It is changed in place, so whatever a bank needs beyond the amounts stays as the ledger wrote it, and so does its
-//! message id. A transfer whose bills cannot be told is left out: a guess may only stop a payment.
+//! **A transfer pays bills only if every document that it names is a row of the book, and they add up.** Any other that
+//! touches the book is left out: a guess may only stop a payment. `journal/offers/a-proposal-must-add-up.md` has the reasons.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::ops::Range;
 
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use roxmltree::Node;
 
 use super::camt::texts;
+use super::pain::{self, Pain, Remittance, Transaction};
 use super::purpose::{Mentions, NO_INVOICE_CODES, document_numbers};
-use crate::partners::Partners;
+use crate::partners::{Partners, of_firm};
 use crate::record::{Clues, Identity, identity};
 use crate::settings::key;
 use crate::source::Content;
-use crate::xml::{self, Lines, cents, select, text, text_at};
-use crate::{Finding, Money, Payee, Place, Problem, Settings, Source, plain_number};
+use crate::xml::{self, Lines, text_at};
+use crate::{Finding, Payee, Place, Problem, Settings, Source, plain_number};
 
-const PAYMENTS: &str = "CstmrCdtTrfInitn/PmtInf";
-const AMOUNTS: [&str; 2] = ["Amt/InstdAmt", "Amt/EqvtAmt/Amt"];
-const CODES: [&str; 2] = ["Purp/Cd", "PmtTpInf/CtgyPurp/Cd"];
-/// A transfer that falls short of its bills by no more, in per cent, has taken a discount.
+/// Version 2 has the category's code without an element of its own.
+const CODES: [&str; 2] = ["Purp/Cd", "PmtTpInf/CtgyPurp"];
+/// A transfer that falls short of its only bill by no more, in per cent, has taken a discount.
 const MAX_DISCOUNT: u128 = 5;
 
 /// One that has been read.
 pub struct Proposal {
-    xml: String,
+    pub(super) xml: String,
     /// In its order.
     pub transfers: Vec<Transfer>,
 }
@@ -43,7 +42,7 @@ pub struct Transfer {
     pub purpose: Purpose,
     /// The credits that it takes off its bills.
     pub credits: Vec<ProposedBill>,
-    /// Its text has the number of a bill in the book, whoever its payee is.
+    /// Its text has the number of a bill in the book, or the name of a supplier there, whoever its payee is.
     pub names_a_bill: bool,
     /// Its payee's names and account, normalised.
     pub payee_keys: Vec<String>,
@@ -69,7 +68,7 @@ pub enum Purpose {
     Repeated,
     /// These bills, less any credits that it lists.
     Bills(Vec<ProposedBill>),
-    /// It may be for bills in the book, and does not show for which.
+    /// It may be for bills in the book, and the book does not explain all of it. Or its remittances do not add up.
     Unclear,
     /// The firm must say who its payee is.
     UnknownPayee,
@@ -85,30 +84,46 @@ pub struct ProposedBill {
     /// Its share.
     pub cents: u64,
     /// The place of its own remittance among those of the transfer, if it has one.
-    remittance: Option<usize>,
+    pub(super) remittance: Option<usize>,
 }
+
+/// The firm's book, which must explain each transfer to a member.
+#[derive(Clone, Copy)]
+pub struct Rows<'a> {
+    /// Its invoices, each with what setoffs have left of it.
+    pub listed: &'a [(&'a Invoice, u64)],
+    /// The amount of a supplier's credit, by the supplier's id and the credit's number.
+    pub credit: &'a dyn Fn(&str, &str) -> Option<u64>,
+}
+
+/// A bill, and what setoffs have left of it. The ledger may have booked those since it was sent.
+type Bill<'a> = (&'a Invoice, u64);
+
+/// A transfer's bills and its credits.
+type Documents = [Vec<ProposedBill>; 2];
 
 /// What the firm knows of its suppliers.
 struct Reader<'a> {
     currency: &'a str,
     contacts: HashMap<String, Option<&'a str>>,
     partners: Partners,
-    /// Each bill, and what setoffs have left of it.
-    bills: HashMap<Identity, (&'a Invoice, u64)>,
+    bills: HashMap<Identity, Bill<'a>>,
+    /// The bills by their amounts, with and without their setoffs.
+    by_amount: HashMap<u64, BTreeSet<Identity>>,
+    credit: &'a dyn Fn(&str, &str) -> Option<u64>,
 }
 
 impl Proposal {
     /// Whether a file seems to be one.
     pub fn is_meant(source: &Source) -> bool {
-        let top = source.bytes.iter().take(4096).filter(|&&it| it != 0);
-        String::from_utf8_lossy(&Vec::from_iter(top.copied())).contains("CstmrCdtTrfInitn")
+        pain::is_meant(&source.bytes)
     }
 
-    /// `listed` are the invoices of the firm's book, each with what setoffs have left of it.
+    /// It refuses a file that a bank would, for its letters, counts or sums.
     pub fn read(
         source: &Source,
         currency: &str,
-        listed: &[(&Invoice, u64)],
+        rows: Rows,
         payees: &BTreeMap<(String, String), Payee>,
         settings: &Settings,
     ) -> Result<Self, Finding> {
@@ -117,34 +132,15 @@ impl Proposal {
             Content::Xml(mut versions) if versions.len() == 1 => versions.remove(0),
             _ => return Err(at((1, Problem::Damaged))),
         };
-        let transfers = Reader::new(currency, listed, payees, settings).transfers(&xml).map_err(at)?;
+        let transfers = Reader::new(currency, rows, payees, settings).transfers(&xml).map_err(at)?;
         Ok(Self { xml, transfers })
-    }
-
-    /// The proposal with so much on each bill, and without the transfers that are unclear or come to nothing. It also
-    /// gives each transfer's new amount. There is no file if none is left.
-    pub fn rewrite(&self, to_pay: impl Fn(&ProposedBill) -> u64) -> (Option<String>, Vec<u64>) {
-        let document = xml::parse(&self.xml).expect("it has been read");
-        let root = document.root_element();
-        let mut edits = Edits::default();
-        let mut transfers = self.transfers.iter();
-        let mut amounts = Vec::new();
-        for payment in select(root, PAYMENTS) {
-            let first = amounts.len();
-            for (node, transfer) in select(payment, "CdtTrfTxInf").into_iter().zip(&mut transfers) {
-                amounts.push(edits.lower(node, transfer, &to_pay));
-            }
-            edits.count(payment, &amounts[first..]);
-        }
-        select(root, "*/GrpHdr").into_iter().for_each(|header| edits.count(header, &amounts));
-        (amounts.iter().any(|&it| it > 0).then(|| edits.apply(&self.xml)), amounts)
     }
 }
 
 impl<'a> Reader<'a> {
     fn new(
         currency: &'a str,
-        listed: &[(&'a Invoice, u64)],
+        Rows { listed, credit }: Rows<'a>,
         payees: &BTreeMap<(String, String), Payee>,
         settings: &'a Settings,
     ) -> Self {
@@ -155,9 +151,15 @@ impl<'a> Reader<'a> {
                 Clues { accounts: accounts.clone(), references: vec![reference.clone()], ..Clues::default() };
             partners.learn(&(Side::Payable, id.clone(), number.clone()), &clues);
         }
-        let bills =
-            listed.iter().filter(|it| it.0.side == Side::Payable).map(|&it| (identity(it.0), it)).collect();
-        Self { currency, contacts: settings.contacts_by_key(), partners, bills }
+        let bills = listed.iter().filter(|it| it.0.side == Side::Payable).map(|&it| (identity(it.0), it));
+        let bills = HashMap::from_iter(bills);
+        let mut by_amount = HashMap::<_, BTreeSet<_>>::new();
+        for (identity, &(bill, left)) in &bills {
+            for cents in [bill.amount_cents, left] {
+                by_amount.entry(cents).or_default().insert(identity.clone());
+            }
+        }
+        Self { currency, contacts: settings.contacts_by_key(), partners, bills, by_amount, credit }
     }
 
     fn transfers(&self, xml: &str) -> Result<Vec<Transfer>, (usize, Problem)> {
@@ -165,226 +167,209 @@ impl<'a> Reader<'a> {
         let mut lines = Lines::default();
         let mut transfers = Vec::new();
         let mut seen = HashSet::new();
-        for payment in select(document.root_element(), PAYMENTS) {
+        for (payment, read) in &Pain::of(&document)?.payments {
             // Its other children are many, so this is looked up once.
-            let pays_no_invoice = has_a_code_for_no_invoice(payment);
-            for node in select(payment, "CdtTrfTxInf") {
-                let line = lines.of_next(node);
-                let mut transfer = self.transfer(node, line, pays_no_invoice).map_err(|it| (line, it))?;
-                if let Purpose::Bills(bills) = &transfer.purpose
-                    && !bills
-                        .iter()
-                        .all(|it| seen.insert((it.counterparty.clone(), normalise_number(&it.number))))
-                {
-                    transfer.purpose = Purpose::Unclear;
+            let is_coded = has_a_code_for_no_invoice(*payment);
+            for read in read {
+                let line = lines.of_next(read.node);
+                let is_coded = is_coded || has_a_code_for_no_invoice(read.node);
+                let mut transfer = self.transfer(read, line, is_coded).map_err(|it| (line, it))?;
+                let is_new =
+                    |it: &ProposedBill| seen.insert((it.counterparty.clone(), normalise_number(&it.number)));
+                if !read.adds_up() || !transfer.bills().iter().chain(&transfer.credits).all(is_new) {
+                    (transfer.purpose, transfer.credits) = (Purpose::Unclear, Vec::new());
                 }
                 transfers.push(transfer);
             }
         }
-        if transfers.is_empty() { Err((1, Problem::Missing("transfer"))) } else { Ok(transfers) }
+        Ok(transfers)
     }
 
-    fn transfer(&self, node: Node, line: usize, pays_no_invoice: bool) -> Result<Transfer, Problem> {
-        let amount = match AMOUNTS.map(|path| select(node, path)).concat()[..] {
-            [] => return Err(Problem::Missing("amount")),
-            [amount] => amount,
-            _ => return Err(Problem::Twice("amount")),
-        };
-        let cents = u64::try_from(cents(amount)?).map_err(|_| Problem::BadAmount(text(amount)))?;
+    /// The members that it may pay, and whether the firm has said who its payee is. That answer, and a code for wages or
+    /// taxes, outrank a likeness of the creditor's name.
+    fn payees(
+        &self,
+        [creditor, ultimate, accounts @ ..]: &[String; 4],
+        is_coded: bool,
+    ) -> (BTreeSet<String>, bool) {
+        let answer = |name: &String| self.contacts.get(&key(name)).copied();
+        let answers = Vec::from_iter([creditor].into_iter().chain(accounts).filter_map(answer));
+        let mut ids =
+            BTreeSet::from_iter(accounts.iter().flat_map(|it| self.partners.with_account(it)).cloned());
+        ids.extend(answers.iter().copied().chain(answer(ultimate)).flatten().map(normalise_firm_id));
+        ids.extend(self.partners.named(creditor).filter(|_| answers.is_empty() && !is_coded).cloned());
+        ids.extend(self.partners.named(ultimate).filter(|_| answer(ultimate).is_none()).cloned());
+        (ids, !answers.is_empty() || answer(ultimate).is_some())
+    }
+
+    fn transfer(&self, read: &Transaction, line: usize, is_coded: bool) -> Result<Transfer, Problem> {
+        let &Transaction { node, cents, .. } = read;
         let names = ["Cdtr/Nm", "UltmtCdtr/Nm", "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"]
             .map(|it| text_at(node, it));
         let payee = names.iter().find(|it| !key(it).is_empty()).ok_or(Problem::Missing("creditor"))?.clone();
-        let contacts = Vec::from_iter(names.iter().filter_map(|it| self.contacts.get(&key(it))));
-        let mut ids = BTreeSet::from_iter(contacts.iter().filter_map(|it| it.map(normalise_firm_id)));
-        ids.extend(names[..2].iter().flat_map(|it| self.partners.named(it)).cloned());
-        ids.extend(names[2..].iter().flat_map(|it| self.partners.with_account(it)).cloned());
+        let (ids, is_answered) = self.payees(&names, is_coded);
         let texts = texts(node);
         let mentions =
             Mentions::in_texts(texts.iter().chain([&text_at(node, "PmtId/EndToEndId")]), &self.partners);
-        let is_foreign = amount.attribute("Ccy") != Some(self.currency);
+        // Ledgers count their transfers in the id, so a short number means a bill only in the text.
+        let in_text = Mentions::in_texts(texts.iter(), &self.partners);
+        let has_a_number = |of: &Mentions, only_plain| of.numbers(only_plain).any(has_a_bill);
+        let is_foreign = read.currency != Some(self.currency);
         // An equivalent amount is in the currency of the payer's account, and the payee gets another.
         let pays_foreign_bills = is_foreign && text_at(node, "Amt/EqvtAmt/CcyOfTrf") != self.currency;
-        let named = || mentions.invoices.iter().filter_map(|it| Some((&it.1, self.bills.get(*it)?)));
         let mut credits = Vec::new();
         let purpose = match Vec::from_iter(&ids)[..] {
-            [] if contacts.is_empty() && !pays_no_invoice && !has_a_code_for_no_invoice(node) => {
-                Purpose::UnknownPayee
-            }
+            [] if !is_answered && !is_coded => Purpose::UnknownPayee,
             // A payment service may pay a member.
-            [] if named().any(|(_, (bill, left))| [bill.amount_cents, *left].contains(&cents)) => {
+            [] if self.has_the_amount_of(mentions.numbers(true).chain(in_text.numbers(false)), cents) => {
                 Purpose::Unclear
             }
             [] => Purpose::Other,
             // No bill in another currency is in the book.
-            _ if pays_foreign_bills && !named().any(|(id, _)| ids.contains(id)) => Purpose::Other,
-            [id] if !is_foreign => by_remittances(node, id, cents)
-                .map(|[bills, listed]| {
+            _ if pays_foreign_bills && ids.iter().all(|id| self.bills_in(&mentions, id, true).is_empty()) => {
+                Purpose::Other
+            }
+            [id] if !is_foreign => {
+                self.documents(read, &mentions, id).map_or(Purpose::Unclear, |[bills, listed]| {
                     credits = listed;
-                    bills
+                    Purpose::Bills(bills)
                 })
-                .or_else(|| self.by_text(&mentions, id, cents))
-                .map_or(Purpose::Unclear, Purpose::Bills),
+            }
             _ => Purpose::Unclear,
         };
+        let is_a_supplier = |id: &&String| self.partners.total(Side::Payable, id) > 0 && !ids.contains(*id);
         Ok(Transfer {
             line,
             payee,
             cents,
             purpose,
             credits,
-            names_a_bill: named().next().is_some(),
+            names_a_bill: has_a_number(&mentions, true)
+                || (ids.is_empty()
+                    && !is_coded
+                    && (has_a_number(&in_text, false) || in_text.firms.iter().any(is_a_supplier))),
             payee_keys: names.iter().map(|it| key(it)).filter(|it| !it.is_empty()).collect(),
             text: key(&texts.concat()),
             numbers: texts.iter().flat_map(|it| document_numbers(it)).collect(),
         })
     }
 
-    /// The bills that its text names, if their amounts bear that out.
-    fn by_text(&self, mentions: &Mentions, id: &str, cents: u64) -> Option<Vec<ProposedBill>> {
-        let of_firm = |it: &&&Identity| it.1 == id;
-        let known = |it: &&Identity| self.bills.get(*it).copied();
-        let all =
-            Vec::from_iter(mentions.invoices.union(&mentions.perhaps).filter(of_firm).filter_map(known));
-        let plain = Vec::from_iter(mentions.invoices.iter().filter(of_firm).filter_map(known));
-        // The ledger may have booked their setoffs since it was sent.
-        let amounts = |bills: &[(&Invoice, u64)]| {
-            [
-                bills.iter().map(|it| it.0.amount_cents).collect(),
-                bills.iter().map(|it| it.1).collect::<Vec<_>>(),
-            ]
+    fn has_the_amount_of<'s>(
+        &self,
+        mut numbers: impl Iterator<Item = &'s BTreeSet<Identity>>,
+        cents: u64,
+    ) -> bool {
+        self.by_amount.get(&cents).is_some_and(|bills| numbers.any(|it| !it.is_disjoint(bills)))
+    }
+
+    fn bills_in(&self, mentions: &Mentions, id: &str, only_plain: bool) -> Vec<Bill<'a>> {
+        mentions.of_firm(id, only_plain).into_iter().filter_map(|it| self.bills.get(it).copied()).collect()
+    }
+
+    fn documents(&self, read: &Transaction, mentions: &Mentions, id: &str) -> Option<Documents> {
+        let is_itemised = match &read.remittances[..] {
+            [only] => !only.numbers().is_empty(),
+            all => all.iter().any(|it| it.share().is_some()),
         };
-        let sum = |amounts: &[u64]| amounts.iter().copied().map(u128::from).sum::<u128>();
-        let exact = [&all, &plain].into_iter().find_map(|bills| {
-            Some((bills, amounts(bills).into_iter().find(|it| !it.is_empty() && sum(it) == cents.into())?))
-        });
-        let (bills, shares) = exact.or_else(|| {
-            let is_anothers = self.partners.with_amount(Side::Payable, cents).any(|it| it.1 == id);
-            let is_a_part = matches!(plain[..], [(bill, _)] if mentions.words.iter().all(|it| *it == normalise_number(&bill.number)));
-            let least = if is_a_part { 0 } else { 100 - MAX_DISCOUNT };
-            let fits = |it: &Vec<u64>| u128::from(cents) < sum(it) && least * sum(it) <= 100 * u128::from(cents);
-            let whole = amounts(&plain).into_iter().find(fits).filter(|_| !is_anothers && all.len() == plain.len())?;
-            let mut shares = Vec::from_iter(whole.iter().map(|&it| (u128::from(it) * u128::from(cents) / sum(&whole)) as u64));
-            shares[0] += cents - sum(&shares) as u64;
-            Some((&plain, shares))
-        })?;
-        let proposed = |((bill, _), cents): (&(&Invoice, u64), u64)| ProposedBill {
+        let mut documents = if is_itemised {
+            self.by_remittances(read, id)?
+        } else {
+            let is_known = |it: &Remittance| it.numbers().is_empty() || self.bill_of(it, id).is_some();
+            read.remittances.iter().all(is_known).then(|| self.by_text(mentions, id, read.cents))??
+        };
+        if let [only] = &read.remittances[..]
+            && only.remitted.is_some()
+        {
+            // Its amount is the whole transfer's, so it can be lowered only for one bill.
+            let [bills, credits] = &mut documents;
+            let ([bill], []) = (&mut bills[..], &credits[..]) else { return None };
+            bill.remittance = Some(0);
+        }
+        let listed =
+            HashSet::<_>::from_iter(documents.iter().flatten().map(|it| normalise_number(&it.number)));
+        let is_listed = |(bill, _): &Bill| listed.contains(&normalise_number(&bill.number));
+        self.bills_in(mentions, id, true).iter().all(is_listed).then_some(documents)
+    }
+
+    /// The one bill that it names, and whether by just its number.
+    fn bill_of(&self, remittance: &Remittance, id: &str) -> Option<(Bill<'a>, bool)> {
+        if let [number] = &remittance.numbers()[..]
+            && let Some(&bill) =
+                self.bills.get(&(Side::Payable, id.to_owned(), normalise_number(&plain_number(number))))
+        {
+            return Some((bill, true));
+        }
+        let named = self.bills_in(&Mentions::in_texts(remittance.texts().iter(), &self.partners), id, false);
+        if let [bill] = named[..]
+            && remittance.numbers().len() <= 1
+        {
+            Some((bill, remittance.numbers().is_empty()))
+        } else {
+            None
+        }
+    }
+
+    /// The documents of its structured remittances, if each is one of the book's and they add up.
+    fn by_remittances(&self, read: &Transaction, id: &str) -> Option<Documents> {
+        let mut documents = Documents::default();
+        let mut balance = 0;
+        for (place, remittance) in read.remittances.iter().enumerate() {
+            let cents = if read.remittances.len() == 1 { read.cents } else { remittance.share()?.1 };
+            let number = if remittance.is_a_credit {
+                let [number] = &remittance.numbers()[..] else { return None };
+                let number = plain_number(number).into_owned();
+                (self.credit)(id, &number).filter(|&whole| cents <= whole).map(|_| number)?
+            } else {
+                // A number that only holds the bill's, as `1001-A` does, may be another bill's.
+                let ((bill, left), is_certain) = self.bill_of(remittance, id)?;
+                (is_certain || [bill.amount_cents, left].contains(&cents)).then(|| bill.number.clone())?
+            };
+            balance += remittance.signed(cents);
+            let proposed =
+                ProposedBill { counterparty: id.to_owned(), number, cents, remittance: Some(place) };
+            documents[usize::from(remittance.is_a_credit)].push(proposed);
+        }
+        (balance == read.cents.into()).then_some(documents)
+    }
+
+    /// The documents that its text names, if their amounts bear that out.
+    fn by_text(&self, mentions: &Mentions, id: &str, cents: u64) -> Option<Documents> {
+        let proposed = |number: &String, cents| ProposedBill {
             counterparty: id.to_owned(),
-            number: bill.number.clone(),
+            number: number.clone(),
             cents,
             remittance: None,
         };
-        Some(bills.iter().zip(shares).map(proposed).collect())
+        let credits =
+            Vec::from_iter(mentions.words.iter().filter_map(|it| Some(proposed(it, (self.credit)(id, it)?))));
+        let gross = u128::from(cents) + credits.iter().map(|it| u128::from(it.cents)).sum::<u128>();
+        let [all, plain] = [false, true].map(|only_plain| self.bills_in(mentions, id, only_plain));
+        let amounts: [fn(&Bill) -> u64; 2] = [|it| it.0.amount_cents, |it| it.1];
+        for (bills, amount) in [&all, &plain].into_iter().flat_map(|bills| amounts.map(|it| (bills, it))) {
+            if !bills.is_empty() && bills.iter().map(|it| u128::from(amount(it))).sum::<u128>() == gross {
+                return Some([bills.iter().map(|it| proposed(&it.0.number, amount(it))).collect(), credits]);
+            }
+        }
+        // Only with one bill is it known which the shortfall belongs to.
+        let ([bill], [_], []) = (&plain[..], &all[..], &credits[..]) else { return None };
+        let is_anothers =
+            self.by_amount.get(&cents).is_some_and(|it| of_firm(it, Side::Payable, id).next().is_some());
+        let names_its_own = mentions.of_firm(id, true).len() > 1;
+        let is_a_part = mentions.words.iter().all(|it| *it == normalise_number(&bill.0.number));
+        let least = if is_a_part { 0 } else { 100 - MAX_DISCOUNT };
+        let fits = |whole: u64| cents < whole && least * u128::from(whole) <= 100 * u128::from(cents);
+        (!is_anothers && !names_its_own && amounts.iter().any(|amount| fits(amount(bill))))
+            .then(|| [vec![proposed(&bill.0.number, cents)], Vec::new()])
     }
+}
+
+fn has_a_bill(invoices: &BTreeSet<Identity>) -> bool {
+    invoices
+        .range((Side::Payable, String::new(), String::new())..)
+        .next()
+        .is_some_and(|it| it.0 == Side::Payable)
 }
 
 fn has_a_code_for_no_invoice(node: Node) -> bool {
     CODES.iter().any(|path| NO_INVOICE_CODES.has_exactly(&text_at(node, path)))
-}
-
-/// The bills and the credits of its structured remittances, if each has one document and they add up.
-fn by_remittances(transfer: Node, id: &str, total: u64) -> Option<[Vec<ProposedBill>; 2]> {
-    let remittances = select(transfer, "RmtInf/Strd");
-    let mut bills = Vec::new();
-    let mut credits = Vec::new();
-    let mut balance = 0_i128;
-    for (place, &remittance) in remittances.iter().enumerate() {
-        let [number] = select(remittance, "RfrdDocInf/Nb")[..] else { return None };
-        let amount =
-            |name| u64::try_from(cents(select(remittance, &format!("RfrdDocAmt/{name}")).pop()?).ok()?).ok();
-        let number = plain_number(&text(number)).into_owned();
-        let proposed = |number, cents| ProposedBill {
-            counterparty: id.to_owned(),
-            number,
-            cents,
-            remittance: Some(place),
-        };
-        if text_at(remittance, "RfrdDocInf/Tp/CdOrPrtry/Cd") == "CREN" {
-            let cents = amount("CdtNoteAmt").or(amount("RmtdAmt"))?;
-            balance -= i128::from(cents);
-            credits.push(proposed(number, cents));
-            continue;
-        }
-        let cents =
-            amount("RmtdAmt").or((remittances.len() == 1).then_some(total)).or(amount("DuePyblAmt"))?;
-        balance += i128::from(cents);
-        bills.push(proposed(Some(number).filter(|it| !normalise_number(it).is_empty())?, cents));
-    }
-    (!bills.is_empty() && balance == total.into()).then_some([bills, credits])
-}
-
-/// Stretches of a text, each with what takes its place. One that lies within another is void.
-#[derive(Default)]
-struct Edits(Vec<(Range<usize>, String)>);
-
-impl Edits {
-    fn remove(&mut self, element: Node) {
-        let space = element
-            .prev_sibling()
-            .filter(|it| it.text().is_some_and(|text| it.is_text() && text.trim().is_empty()));
-        self.0.push((space.unwrap_or(element).range().start..element.range().end, String::new()));
-    }
-
-    fn set(&mut self, parent: Node, path: &str, value: impl ToString) {
-        for element in select(parent, path) {
-            let contents = element.first_child().zip(element.last_child());
-            self.0.extend(
-                contents.map(|(first, last)| (first.range().start..last.range().end, value.to_string())),
-            );
-        }
-    }
-
-    /// Gives its new amount.
-    fn lower(&mut self, node: Node, transfer: &Transfer, to_pay: impl Fn(&ProposedBill) -> u64) -> u64 {
-        let mut cents = transfer.cents;
-        match &transfer.purpose {
-            Purpose::Other => {}
-            Purpose::Repeated | Purpose::Unclear | Purpose::UnknownPayee => cents = 0,
-            Purpose::Bills(bills) => {
-                let remittances = select(node, "RmtInf/Strd");
-                for (bill, left) in
-                    bills.iter().map(|it| (it, to_pay(it))).filter(|(it, left)| *left < it.cents)
-                {
-                    cents = cents.saturating_sub(bill.cents - left);
-                    match bill.remittance.map(|place| remittances[place]) {
-                        Some(own) if left == 0 => self.remove(own),
-                        Some(own) => self.set(own, "RfrdDocAmt/RmtdAmt", format!("{:#}", Money::cents(left))),
-                        None => {}
-                    }
-                }
-            }
-        }
-        if cents == 0 {
-            self.remove(node);
-        } else if cents < transfer.cents {
-            AMOUNTS.iter().for_each(|path| self.set(node, path, format!("{:#}", Money::cents(cents))));
-        }
-        cents
-    }
-
-    /// For the header or for one payment, with the new amounts of all that it counts.
-    fn count(&mut self, node: Node, amounts: &[u64]) {
-        match amounts.iter().filter(|&&it| it > 0).count() {
-            0 => self.remove(node),
-            count => self.set(node, "NbOfTxs", count),
-        }
-        self.set(
-            node,
-            "CtrlSum",
-            format!("{:#}", Money::total(amounts.iter().copied().map(u128::from).sum())),
-        );
-    }
-
-    /// The result is in UTF-8, whatever the original was in.
-    fn apply(mut self, xml: &str) -> String {
-        self.0.sort_by_key(|(range, _)| (range.start, usize::MAX - range.end));
-        let mut done = if xml.starts_with("<?xml ") { xml.find("?>").map_or(0, |it| it + 2) } else { 0 };
-        let mut edited = String::from("<?xml version=\"1.0\" encoding=\"UTF-8\"?>");
-        for (range, new) in self.0 {
-            if range.start >= done {
-                edited.extend([&xml[done..range.start], &new]);
-                done = range.end;
-            }
-        }
-        edited + &xml[done..]
-    }
 }

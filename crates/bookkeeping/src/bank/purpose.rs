@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use gridlock_book::normalise_number;
+use gridlock_book::{Side, normalise_number};
 
 use crate::date::dates_in;
-use crate::partners::Partners;
+use crate::partners::{Partners, of_firm};
 use crate::record::Identity;
 use crate::settings::key;
 use crate::words::{WordList, words};
@@ -29,10 +29,8 @@ const TELLING_LENGTH: usize = 4;
 /// What a payment's texts have of the known firms and invoices.
 #[derive(Default)]
 pub(super) struct Mentions<'a> {
-    /// Those that are named beyond doubt.
-    pub invoices: BTreeSet<&'a Identity>,
-    /// Those whose number is there, but may be a quantity or a year.
-    pub perhaps: BTreeSet<&'a Identity>,
+    /// The invoices of each number that is there, and whether that is plain: otherwise it may be a quantity or a year.
+    numbers: Vec<(&'a BTreeSet<Identity>, bool)>,
     /// The firms whose name or account is there.
     pub firms: BTreeSet<&'a String>,
     /// Each word that would name an invoice which is not known here, normalised.
@@ -45,8 +43,7 @@ impl<'a> Mentions<'a> {
         for text in texts {
             for_each_stretch(text, |stretch| {
                 let is_plain = is_telling(stretch) || stretch.contains(char::is_alphabetic);
-                let invoices = if is_plain { &mut found.invoices } else { &mut found.perhaps };
-                invoices.extend(partners.numbered(stretch));
+                found.numbers.extend(partners.numbered(stretch).map(|invoices| (invoices, is_plain)));
                 if stretch.len() >= TELLING_LENGTH {
                     found.firms.extend(partners.named(stretch).chain(partners.with_account(stretch)));
                 }
@@ -55,6 +52,19 @@ impl<'a> Mentions<'a> {
             found.words.extend(words.filter(|it| is_telling(it)).map(normalise_number));
         }
         found
+    }
+
+    /// The invoices of each number. Thousands of firms may share one, so ask [`Self::of_firm`] if the firm is known.
+    pub fn numbers(&self, only_plain: bool) -> impl Iterator<Item = &'a BTreeSet<Identity>> {
+        self.numbers.iter().filter(move |it| it.1 || !only_plain).map(|it| it.0)
+    }
+
+    /// That firm's invoices, on both sides.
+    pub fn of_firm(&self, id: &str, only_plain: bool) -> BTreeSet<&'a Identity> {
+        self.numbers(only_plain)
+            .flat_map(|all| Side::BOTH.map(|side| of_firm(all, side, id)))
+            .flatten()
+            .collect()
     }
 }
 
