@@ -12,6 +12,11 @@ use crate::report::count;
 use crate::session::Session;
 
 impl Session {
+    /// Figures rest on the book, so there are none unless that has all that the firm knows.
+    pub fn book_lacks_files(&self) -> Result<bool> {
+        Ok(self.has_unsent_files() || self.firm.sheet()?.lacks_files())
+    }
+
     /// For files that are given to pay by.
     pub fn import_to_pay(&self, given: &Given) -> Result<Import> {
         let mut import = self.import(&given.sources)?;
@@ -56,6 +61,13 @@ impl Session {
     }
 }
 
+pub fn unsent_files() -> Failure {
+    Failure::new(
+        "old_files",
+        "nothing was taken out: your newest files are not sent, or not all of them were taken. Send them first",
+    )
+}
+
 /// Each with the name of its firm. It fails if sound files have none.
 pub fn bills_in(import: &Import) -> Result<Vec<(BillToPay, &str)>> {
     // An e-invoice shows no setoff, whatever is booked.
@@ -79,9 +91,14 @@ pub fn name(bill: &BillToPay) -> String {
 pub fn remedy(why: NoFigure) -> String {
     match why {
         NoFigure::NotSaved | NoFigure::WaitsForRun(_) => "Repeat this command".into(),
-        NoFigure::NotListed | NoFigure::NeedsAmount => {
-            "Give what your accounts have as open on it as --open, with --booked-through".into()
-        }
+        NoFigure::NotListed => "Give what your accounts have as open on it as --open, with --booked-through".into(),
+        NoFigure::HeldBack(hold) if hold.needs_open() => "If any of it is open, `confirm` it by its number, with --open".into(),
+        NoFigure::HeldBack(_) => "If it is open, `confirm` it by its number".into(),
+        NoFigure::OldFiles => "Send them, and repeat this".into(),
+        NoFigure::AboveFiles(_) => "Send your open invoices, and ask for no more than they have".into(),
+        NoFigure::HasAPayDay => "If a run is to pay it, take its pay day back".into(),
+        NoFigure::UnallocatedCredit => "Allocate that in your accounts and send them, or `pay` the bill by its number, with --open".into(),
+        NoFigure::PartSetOff => "Book those setoffs, and ask again for what is to be paid".into(),
         NoFigure::LowerSince => {
             "Give what is open on it now as --open, with --booked-through. If that is no less, first run `withdraw --undo` with its number".into()
         }
@@ -102,7 +119,7 @@ pub fn remedy(why: NoFigure) -> String {
         }
         NoFigure::PaidBefore | NoFigure::Withdrawn => "If it is open and undisputed, `confirm` it by its number".into(),
         NoFigure::MissingMarks => "Check your bank account and your partners' notices, and `confirm` it by its number. If you have not sent it, run `confirm --all`".into(),
-        NoFigure::Collected => "If that has failed, `pay` it by its number".into(),
+        NoFigure::Collected => "If you are to transfer it all the same, `pay` it by its number, with --open".into(),
         NoFigure::CreditTaken => "Book the earlier payments, send your open invoices and make the proposal anew, or `pay` it by its number".into(),
         NoFigure::TooLate => "The next payment run can take it".into(),
     }

@@ -18,7 +18,7 @@ use jiff::civil::Date;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::bills::{bills_in, name, remedy};
+use crate::bills::{bills_in, name, remedy, unsent_files};
 use crate::failure::Failure;
 use crate::payees::{self, Accounts, Payees, iban};
 use crate::reading::{Given, short};
@@ -83,19 +83,13 @@ impl Plan {
             usage("give one proposal, or a day")
         );
         ensure!(proposals.is_empty() || !request.is_csv, usage("a proposal is written as .xml"));
+        ensure!(!session.book_lacks_files()?, unsent_files());
         let import = session.import_to_pay(&given)?;
         if request.due_by.is_some() {
             // The amounts are the book's, so it must have all that the firm knows.
             ensure!(
                 import.items.iter().all(|it| it.is_as_issued),
                 usage("nothing was taken out: with a day give no table. Send it first, or pay by it alone")
-            );
-            ensure!(
-                !session.has_unsent_files(),
-                Failure::new(
-                    "old_files",
-                    "nothing was taken out: your newest files are not sent. Send them first"
-                )
             );
         }
         let mut payees = payees::stored(&session.firm);
@@ -109,13 +103,15 @@ impl Plan {
         let sheet = session.firm.sheet()?;
 
         let made = sheet.payment_run(hash);
+        ensure!(request.due_by.is_none() || made.is_some() || !sheet.knows_none(), unsent_files());
 
         let mut left_out = Vec::new();
         let (bills, form) = if let Some(source) = proposals.first() {
             read_proposal(session, source, &payees, &mut left_out)?
         } else if let Some(day) = request.due_by {
-            let due = sheet
-                .due_by(day_of(day), hash)
+            let due = session
+                .firm
+                .due_by(day_of(day), hash)?
                 .into_iter()
                 .filter_map(|it| sheet.rows[&it.key].invoice.as_ref());
             let bills = due.map(|it| {
@@ -185,11 +181,6 @@ impl Plan {
                 Ok(Transfer { cents, credit_cents, .. }) => paid.push(
                     json!({"counterparty": bill.counterparty, "number": bill.number, "pay_cents": cents, "credit_cents": credit_cents}),
                 ),
-                Err(why @ (NoFigure::NeedsAmount | NoFigure::NotListed)) => left_out.push(omission(
-                    bill,
-                    why.code(),
-                    &format!("{why}. Send newer files or `confirm` it, for the next payment run"),
-                )),
                 Err(why) => left_out.push(omission(bill, why.code(), &format!("{why}. {}", remedy(why)))),
             }
         }

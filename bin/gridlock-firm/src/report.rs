@@ -2,7 +2,7 @@
 
 use gridlock_book::{Invoice, Side};
 use gridlock_bookkeeping::{Money, one_line};
-use gridlock_client::rules::Files;
+use gridlock_client::rules::{Files, Reason};
 use gridlock_client::{Error, HeldBack, Refund, UnbookedSetoff, View};
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
@@ -81,7 +81,7 @@ pub const HOW_TO_CONFIRM: &str = ". If it is open, run `";
 pub fn confirm_command(held_back: &HeldBack) -> Option<String> {
     let HeldBack { invoice: Invoice { side, counterparty, number, .. }, reason, .. } = held_back;
     let side = if *side == Side::Payable { "payable" } else { "receivable" };
-    let open = if held_back.needs_open() { " --open AMOUNT" } else { "" };
+    let open = if held_back.needs_open() || held_back.reason == Reason::Paid { " --open AMOUNT" } else { "" };
     let named = [("counterparty", counterparty), ("number", number)].map(|(flag, text)| option(flag, text));
     let command = format!("confirm {}--side {side}{open}", named.concat());
     (reason.is_final() || reason.is_confirmable()).then_some(command)

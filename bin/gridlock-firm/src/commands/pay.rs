@@ -93,7 +93,10 @@ pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
     say(format!("Taking out {}. Pay nothing until the figures come.", count(bills.len(), "bill")));
     let advice = session.firm.pay(&bills, booked_through.map(RunId), |it| show(session, it, out)).await;
     saving::linger(session).await;
-    let PaymentAdvice { sent, bills: left } = advice.context("pay nothing yet, and repeat this")?;
+    let PaymentAdvice { sent, bills: mut left } = advice.context("pay nothing yet, and repeat this")?;
+    if session.has_unsent_files() {
+        left.iter_mut().for_each(|it| it.pay_cents = Err(NoFigure::OldFiles));
+    }
 
     let lacking = left.iter().filter(|it| it.pay_cents.is_err()).count();
     let total: u128 = left.iter().filter_map(|it| it.pay_cents.ok()).map(u128::from).sum();

@@ -116,6 +116,7 @@ impl Book {
         row["why"] = json!(line.held_back.as_ref().map(ToString::to_string));
         row["unsaved"] = json!(unsaved);
         row["payment"] = json!(self.payments.get(&line.key));
+        row["payment_run"] = json!(line.payment_run);
         row["may_pay"] = json!(line.key.side == Side::Payable && !is_leaving);
         // Whatever else holds an invoice back may end by itself.
         row["may_withdraw"] = json!(

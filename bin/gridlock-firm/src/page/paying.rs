@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gridlock_book::Invoice;
 use gridlock_bookkeeping::Money;
 use gridlock_client::rules::{Bill, Change, Key, NoFigure, Paying, Reason};
@@ -15,6 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{App, sending::Progress};
+use crate::bills::unsent_files;
 use crate::report::partner_of;
 use crate::session::Session;
 use crate::typed::cents;
@@ -123,6 +124,7 @@ impl App {
     pub async fn pay(self: &Arc<Self>, order: Order) -> Result<Value> {
         let paying = order.paying()?;
         let words = format!("taking out {}", order.invoice.number);
+        self.check_that_files_are_sent().await?;
         self.start(|session, progress| {
             session.firm.enqueue(Change::Pay(paying))?;
             progress.add(words);
@@ -134,6 +136,14 @@ impl App {
             Ok(())
         })
         .await
+    }
+
+    /// Those on the page too, since they may show a bill as paid.
+    pub async fn check_that_files_are_sent(&self) -> Result<()> {
+        let mut draft = self.draft.lock().await;
+        let is_sent = draft.sources.is_empty() || draft.is_sent(&self.session)?;
+        ensure!(is_sent && !self.session.book_lacks_files()?, unsent_files());
+        Ok(())
     }
 
     /// Call it when the queue has been saved.

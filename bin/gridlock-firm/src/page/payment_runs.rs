@@ -49,6 +49,7 @@ impl App {
         self.agreed_account()
             .await?
             .context("nothing was taken out, since fewer than five servers agree. Try again")?;
+        self.check_that_files_are_sent().await?;
         let mut plan = None;
         let started = self.start(|session, progress| {
             let paying = plan.insert(Plan::of(session, request, given)?).paying.clone();

@@ -461,7 +461,7 @@ fn a_correction_that_names_the_right_invoice_costs_another_only_one_answer() {
     a.issue("14=5 41=1000");
     a.correct("41-K=900", Some("41"));
     a.run("send inbox");
-    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("", "14:does_not_add_up"));
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("", "14:does_not_add_up 41:partly_settled"));
     a.confirm_open("14", 5);
     a.run("send inbox");
     assert_eq!(a.offer(), "14=5");

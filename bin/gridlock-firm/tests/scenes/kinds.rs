@@ -88,7 +88,7 @@ fn a_new_key_asks_about_a_credited_einvoice_that_holds_back_a_new_bill() {
     heir.quiet_nights(2);
     heir.issue("42=50");
     heir.run("send inbox");
-    assert_eq!(questions(&heir), "42:does_not_add_up");
+    assert_eq!(questions(&heir), "41:partly_settled 42:does_not_add_up");
     heir.confirm_open("42", 50);
     assert_eq!(a.offer(), "42=50");
 }

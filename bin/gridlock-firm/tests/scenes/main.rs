@@ -55,3 +55,4 @@ mod true_words;
 mod unread;
 mod upgrades;
 mod upkeep;
+mod verdicts;

@@ -346,3 +346,20 @@ fn the_bar_tells_of_a_restore_until_that_is_read() {
     assert_eq!((&shown["statements"][0]["setoff"], &shown["is_unsaved"]), (&json!("10.00"), &json!(true)));
     assert!(shown["news"][0]["message"].as_str().unwrap().contains("computed again"));
 }
+
+#[test]
+fn nothing_is_paid_while_files_on_the_page_are_not_sent() {
+    let a = Desk::new();
+    a.send("1=250 2=99");
+    let page = Page::of(&a);
+    a.export("new.csv", "2=49");
+    page.drop_in(&a, "new.csv");
+    let run = json!({"due_by": a.date(0), "is_csv": true, "new_accounts": []}).to_string();
+    let invoice = json!({"invoice": a.run("check open.csv")["invoices"][0]}).to_string();
+    for (path, name, body) in [("payment-run", run.clone(), String::new()), ("pay", String::new(), invoice)] {
+        let call = Call { method: "POST", path, name, body: body.into() };
+        assert!(page.runtime.block_on(page.program.answer(call)).unwrap_err().contains("not sent"), "{path}");
+    }
+    page.send();
+    assert!(page.call("POST", "payment-run", &run, "")["file"].as_str().unwrap().contains("49.00"));
+}

@@ -359,7 +359,7 @@ fn an_einvoice_needs_no_word_on_what_is_booked() {
     a.run("send inbox");
     a.night("41=400 42=50");
     a.withdraw("43");
-    assert_eq!(figures(&a.run("pay inbox")), json!([600, 0, 70]));
+    assert_eq!(figures(&a.attempt("pay inbox")[0]), json!([600, 0, "withdrawn"]));
     assert_eq!(pay(&a, "41 --booked-through 1"), 600);
     a.discard("41");
     a.run("send inbox");

@@ -111,14 +111,14 @@ fn nor_does_a_proposal_with_other_bills() {
 }
 
 #[test]
-fn nor_does_a_proposal_after_a_run_by_the_day_or_by_a_table() {
-    for table in [None, Some("RE1=975"), Some("RE1=955")] {
+fn nor_does_a_proposal_after_a_table() {
+    for (rows, out) in [("RE1=975", "pay to-pay.csv --out run.csv"), ("RE1=955", "pay to-pay.csv")] {
         let a = Desk::new();
         a.run("contact Bravo B");
         a.send(&format!("RE1=1000 RE2=70@{} G1=-25", a.date(1)));
-        table.inspect(|rows| a.export("to-pay.csv", rows));
-        a.run(&table.map_or(due_by(&a, 0), |_| "pay to-pay.csv --out run.csv".into()));
-        assert_eq!(net_of_g1(&a, "RE2", 70, 25), "RE2:credit_taken", "{table:?}");
+        a.export("to-pay.csv", rows);
+        a.run(out);
+        assert_eq!(net_of_g1(&a, "RE2", 70, 25), "RE2:credit_taken", "{rows}");
     }
 }
 
@@ -128,7 +128,8 @@ fn nor_under_another_number_or_as_a_discount_on_two_bills() {
         let a = Desk::new();
         a.run("contact Bravo B");
         a.send(&format!("RE1=1000 RE2=700@{0} RE3=300@{0} {credit}=-25", a.date(1)));
-        a.run(&due_by(&a, 0));
+        a.export("to-pay.csv", "RE1=975");
+        a.run("pay to-pay.csv --out run.csv");
         assert_eq!([lines(&a), net_of_g1(&a, "RE2", 700, 25)], ["RE1=975", code]);
         propose(&a, "M", &[("Bravo", "975.00", "RE2 RE3 less G1")]);
         assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), ":unclear_transfer");
@@ -353,8 +354,7 @@ fn a_credit_that_plain_pay_has_had_is_not_taken_again() {
     a.send("RE1=1000 RE2=70 G1=-25");
     a.export("to-pay.csv", "RE1=975");
     assert_eq!(a.run("pay to-pay.csv")["pay_cents"], 97_500);
-    a.run(&due_by(&a, 0));
-    assert_eq!(lines(&a), "RE2=70");
+    assert_eq!(left_out(&a.attempt(&due_by(&a, 0))[0]), "RE1:paid_before RE2:unallocated_credit");
 }
 
 #[test]

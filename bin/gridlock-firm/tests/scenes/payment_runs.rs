@@ -349,20 +349,23 @@ fn but_not_if_a_booking_or_a_credit_may_have_brought_it_there() {
 
     let a = Desk::new();
     a.send("1=100 G=-50");
-    a.run(&due_by(&a, 0));
+    a.export("to-pay.csv", "1=50");
+    a.run("pay to-pay.csv --out run.csv");
     a.send("1=50");
     assert_eq!([lines(&a), a.offer()], ["1=50", ""]);
 }
 
 #[test]
-fn a_credit_is_taken_off_once() {
+fn a_supplier_with_an_unallocated_credit_is_paid_once_that_is_allocated() {
     let a = Desk::new();
-    let [first, second] = [0, 9].map(|days| a.date(days));
-    a.send(&format!("1=30@{first} 2=100@{first} 3=500@{second} G=-70"));
+    a.send("1=30 2=100 G=-70 C/3=5");
     let report = a.run(&due_by(&a, 0));
-    assert_eq!([lines(&a), left_out(&report)], ["2=60", "1:credited"]);
-    a.run(&due_by(&a, 9));
-    assert_eq!(lines(&a), "3=500");
+    assert_eq!([lines(&a), left_out(&report)], ["3=5", "1:unallocated_credit 2:unallocated_credit"]);
+    a.export("to-pay.csv", "2=100");
+    assert_eq!(left_out(&a.attempt("pay to-pay.csv --out run.csv")[0]), "2:unallocated_credit");
+    a.send("2=60");
+    a.run(&due_by(&a, 1));
+    assert_eq!(lines(&a), "2=60");
 }
 
 #[test]

@@ -170,7 +170,6 @@ fn an_added_payment_without_a_number_replaces_no_other() {
 
 /// The payment is on its way, and the ledger corrects the bill's number. Its amount and its date stay.
 #[test]
-#[should_panic(expected = "known bug: a paid bill that is renumbered is paid again")]
 fn a_bill_of_a_payment_run_that_is_renumbered_is_in_no_second_run() {
     let a = Desk::new();
     let today = a.date(0);
@@ -178,5 +177,5 @@ fn a_bill_of_a_payment_run_that_is_renumbered_is_in_no_second_run() {
     assert_eq!(a.run(&format!("pay --due-by {today} --out run.csv"))["pay_cents"], 7000);
     a.send(&format!("RE3A=70@{today}"));
     let again = a.attempt(&format!("pay --due-by {} --out run.csv", a.date(1))).pop().unwrap();
-    assert_eq!(again["pay_cents"], 0, "known bug: a paid bill that is renumbered is paid again");
+    assert_eq!(again["pay_cents"], 0);
 }

@@ -90,7 +90,7 @@ fn a_copy_of_an_einvoice_that_says_it_is_paid_takes_it_out() {
     for command in ["watch --once inbox", "send inbox", "send --add inbox/copy.xml"] {
         let a = with_two_bills();
         write_a_paid_copy(&a);
-        a.run(command);
+        a.run_or_ask(command);
         assert_eq!(a.offer(), "C/7=5", "{command}");
         a.discard("copy");
         a.run("send inbox");

@@ -31,14 +31,30 @@ impl HeldBack {
 
     /// Whether only a confirmation with an amount lifts it.
     pub fn needs_open(&self) -> bool {
-        Hold { reason: self.reason, run: self.run, doubt: self.doubt }.needs_open()
+        self.hold().needs_open()
+    }
+
+    fn hold(&self) -> Hold {
+        Hold { reason: self.reason, run: self.run, doubt: self.doubt }
     }
 }
 
 impl fmt::Display for HeldBack {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { invoice: Invoice { number, counterparty, name, .. }, run, reason, doubt } = self;
-        write!(f, "invoice {number} with {} ", if name.is_empty() { counterparty } else { name })?;
+        let Invoice { number, counterparty, name, .. } = &self.invoice;
+        write!(
+            f,
+            "invoice {number} with {} {}",
+            if name.is_empty() { counterparty } else { name },
+            self.hold()
+        )
+    }
+}
+
+/// What follows the name of its invoice.
+impl fmt::Display for Hold {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { run, reason, doubt } = self;
         match reason {
             Reason::Withdrawn => write!(f, "was withdrawn, and is still in your files"),
             Reason::Paid => write!(f, "was taken out to be paid, and is still in your files"),
@@ -48,6 +64,14 @@ impl fmt::Display for HeldBack {
                  old as paid ones that have long left them"
             ),
             Reason::Credited => write!(f, "is named by a credit note or a correction"),
+            Reason::PartlySettled => match doubt {
+                Some(doubt @ Doubt::Payment { .. }) => describe(*doubt, f),
+                _ => write!(
+                    f,
+                    "is named by a payment, a credit note or a correction, which may leave some of it open"
+                ),
+            },
+            Reason::AwaitsFiles if *doubt == Some(Doubt::CameOverdue) => describe(Doubt::CameOverdue, f),
             Reason::AwaitsFiles => write!(
                 f,
                 "may have been paid since you last said that it is open: it was out, is past its due date or pay day, \
@@ -121,7 +145,7 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         Doubt::LowerSince => {
             write!(f, "is missing or lower in later files, which were not taken. Send those again")
         }
-        Doubt::Payment { day, cents } => {
+        Doubt::Payment { day, cents, .. } => {
             write!(f, "may be paid: a payment of {}{} fits no open invoice", date_of(day), over(cents))
         }
         Doubt::Unread(day) => {
@@ -172,6 +196,9 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 f,
                 "has the number of a paid or withdrawn invoice with another id, which may be the same firm's"
             )
+        }
+        Doubt::CameOverdue => {
+            write!(f, "was overdue when its e-invoice was first found, so it may have been paid")
         }
         Doubt::Inherited => write!(f, "was in doubt before this program was upgraded"),
     }

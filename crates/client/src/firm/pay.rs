@@ -102,6 +102,12 @@ impl Firm {
         Ok(sent)
     }
 
+    /// See [`Sheet::due_by`]. It goes by the queue too, and needs no network.
+    pub fn due_by(&self, day: Day, request: u64) -> Result<Vec<Bill>, Error> {
+        let applied = self.applied()?;
+        Ok(applied.sheet.due_by(day, request, &applied.facts))
+    }
+
     /// What the newest saved book has for a payment run's request. It needs no network, and stores nothing.
     pub fn transfers(
         &self,

@@ -21,7 +21,7 @@ pub struct Pending {
     pub refunds: Vec<Refund>,
     /// See [`Firm::run_in_doubt`].
     pub run_in_doubt: Option<RunId>,
-    /// See [`Sheet::refused`](crate::rules::Sheet::refused).
+    /// See [`Sheet::lacks_files`](crate::rules::Sheet::lacks_files).
     pub has_refused_files: bool,
 }
 
@@ -60,7 +60,7 @@ impl Firm {
             unbooked,
             refunds,
             run_in_doubt: offer.run_in_doubt,
-            has_refused_files: sheet.refused.is_some(),
+            has_refused_files: sheet.lacks_files(),
         })
     }
 

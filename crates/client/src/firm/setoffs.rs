@@ -286,7 +286,8 @@ impl Firm {
         let mut partners = BTreeMap::new();
         facts.cash = self.cash_facts(facts.missing)?;
         for (run, setoffs) in self.setoffs_after(after)? {
-            if setoffs.sum.is_some() {
+            if let Some((first, _)) = setoffs.sum {
+                facts.sums.insert(run, first);
                 facts.cash.known_after = facts.cash.known_after.max(run);
             }
             for (key, setoff) in setoffs.lines {

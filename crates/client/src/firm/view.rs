@@ -60,6 +60,8 @@ pub struct Line {
     pub late_runs: Vec<RunId>,
     /// Why it is out, waits, or offers less.
     pub held_back: Option<HeldBack>,
+    /// The payment run that has it.
+    pub payment_run: Option<u32>,
     /// When it will be paid, if the firm has said so.
     pub pay_day: Option<Day>,
     /// The last date of a run that can set it off, unless it has no word.
@@ -134,6 +136,7 @@ impl View {
                     .collect(),
                 setoffs,
                 held_back: offered.held_back.map(|hold| HeldBack::new(invoice, hold)),
+                payment_run: row.transfer().map(|it| it.run),
                 pay_day: row.pay_day,
                 last_day: sheet.choices.last_day(row),
             })
@@ -190,7 +193,9 @@ impl View {
     /// Each is open for what is left of it, or else for `open_cents`.
     pub fn confirm(&self, which: &Which, open_cents: Option<u64>) -> Result<(Change, Vec<&Line>), Error> {
         let mut lines = Vec::from_iter(self.lines.iter().filter(|line| which.names(&line.key)));
-        let needs_open = |line: &&Line| line.held_back.as_ref().is_some_and(HeldBack::needs_open);
+        let needs_open = |line: &&Line| {
+            line.payment_run.is_some() || line.held_back.as_ref().is_some_and(HeldBack::needs_open)
+        };
         match which {
             Which::With { .. } | Which::These(_) if lines.is_empty() => Err(Rejection::NoSuchInvoice),
             Which::With { number: Some(_), .. } if lines.len() > 1 => Err(Rejection::WhichSide),

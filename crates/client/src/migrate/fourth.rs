@@ -280,7 +280,7 @@ impl From<Doubt> for rules::Doubt {
             Doubt::Note { day, cents } => Self::Note { day, cents },
             Doubt::LateSetoff(run) => Self::LateSetoff(run),
             Doubt::LowerSince => Self::LowerSince,
-            Doubt::Payment { day, cents } => Self::Payment { day, cents },
+            Doubt::Payment { day, cents } => Self::Payment { day, cents, is_on_account: false },
             Doubt::Unread(day) => Self::Unread(day),
             Doubt::UnclearRow => Self::UnclearRow,
             Doubt::Risen { from_cents } => Self::Risen { from_cents },

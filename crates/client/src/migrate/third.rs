@@ -245,7 +245,10 @@ impl Sheet {
         }
         for (day, mentions) in self.unmatched.0.unwrap_or_default().into_values() {
             for (_, side) in mentions {
-                sheet.add_stop((side, None), Stop::new(Doubt::Payment { day, cents: None }, day, 0));
+                sheet.add_stop(
+                    (side, None),
+                    Stop::new(Doubt::Payment { day, cents: None, is_on_account: false }, day, 0),
+                );
             }
         }
         sheet
@@ -319,7 +322,7 @@ impl Credit {
                     // It may be ahead of its e-invoice.
                     let day =
                         Day((sheet.amended_ms.max(sheet.newest_ms) / DAY_MS).try_into().unwrap_or(u16::MAX));
-                    let doubt = Doubt::Payment { day, cents: Some(self.cents) };
+                    let doubt = Doubt::Payment { day, cents: Some(self.cents), is_on_account: false };
                     sheet.add_stop(own.scope(), Stop::new(doubt, day, sheet.amended_ms));
                 }
             }

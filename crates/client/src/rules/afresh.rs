@@ -122,6 +122,7 @@ impl Sheet {
         for (&key, theirs) in own.rows.iter().filter(|(_, row)| row.paid.is_some()) {
             let row = self.row(key);
             row.paid = theirs.paid;
+            row.is_withdrawn = theirs.is_withdrawn;
             row.doubts.retain(|it| *it != Doubt::WentThroughPay || theirs.doubts.contains(it));
         }
         self.payment_runs.clone_from(&own.payment_runs);

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Day, Invoice};
 
 use super::{
-    Change, Doubt, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, Row, SHAPE_DAYS, Sheet,
-    afresh::hiding_more, booked, einvoices, evidence, exports, lists, refused, twins::Twins,
+    Change, Doubt, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, Row, SHAPE_DAYS, Sender,
+    Sheet, afresh::hiding_more, booked, einvoices, evidence, exports, lists, refused, twins::Twins,
 };
 
 /// Applies the queue in order. Of a change that is rejected, only what keeps invoices out is taken.
@@ -123,7 +123,8 @@ impl Sheet {
             Rejection::OldFiles { name, .. } => export.name != *name,
             other => *other != Rejection::Overtaken,
         };
-        let is_news = |export: &Export| is_sound(export) && export.written.ms > self.newest_ms;
+        let is_news =
+            |export: &Export| *rejection != Rejection::Overtaken && export.written.ms > self.newest_ms;
         if matches!(rejection, Rejection::NoRoom { .. }) || files.exports.iter().any(is_news) {
             self.refused = self.refused.filter(|&it| it != Extent::Addition).or(Some(files.extent));
         }
@@ -169,6 +170,7 @@ impl Sheet {
             [self.may_have_lost_their_bars(&files), self.may_be_paid_by_other_transfers(&files)].concat();
         let listed = lists::read(self, &mut files, &unread, facts);
         let arrived = einvoices::read(self, &files, &listed, facts);
+        self.note_who_collects(&files);
         evidence::read(self, &files, &listed, &arrived, facts);
         twins.raise_doubts(self, facts);
         for key in may_be_renamed {
@@ -194,6 +196,14 @@ impl Sheet {
             self.forget_what_is_spent(files.given.day);
         }
         count
+    }
+
+    /// Any file can mark a bill. Only a person takes that back, by sending its e-invoice without the mark.
+    fn note_who_collects(&mut self, files: &Files) {
+        for key in files.einvoices.iter().filter(|_| files.sender == Sender::Person).map(Key::of) {
+            self.rows.entry(key).and_modify(|row| row.is_collected = false);
+        }
+        files.collected.iter().for_each(|&key| self.row(key).is_collected = true);
     }
 
     /// A lapsed book's invoices may have been paid without a word. And a date that lies ahead, by a clock that was

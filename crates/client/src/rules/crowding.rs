@@ -23,7 +23,7 @@ impl Sheet {
             || self.bar_marks()
             || self.merge_stops()
             || self.forget_old_bars(now.day)
-            || self.taken_credits.drain(..self.taken_credits.len().div_ceil(2)).count() > 0
+            || self.merge_taken_credits()
     }
 
     /// Their side is stopped instead.

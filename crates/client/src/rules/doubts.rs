@@ -32,6 +32,8 @@ pub enum Doubt {
         day: Day,
         /// Its amount, if that is known.
         cents: Option<u64>,
+        /// It is with this firm, and names none of its invoices. So it may be a part of any.
+        is_on_account: bool,
     },
     /// A file that came on this day was not understood.
     Unread(Day),
@@ -72,6 +74,8 @@ pub enum Doubt {
     AnotherId,
     /// An earlier release had a question about it.
     Inherited,
+    /// A program first found its e-invoice well after that was due.
+    CameOverdue,
 }
 
 impl Doubt {

@@ -12,6 +12,9 @@ use super::{
     sheet::{parse_day, take_the_earlier_due_date},
 };
 
+/// An e-invoice that is due at once may come so much later, and not have been paid.
+const DAYS_TO_ARRIVE: u16 = 7;
+
 /// Gives those that were not listed before.
 pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Facts) -> Vec<Key> {
     let today = files.given.day;
@@ -34,7 +37,6 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
         einvoice.is_in_files = true;
         einvoice.was_exported |= row.exported.is_some() || listed.gone.contains_key(&key);
         row.seen = row.seen.max(today);
-        row.is_collected |= files.collected.contains(&key);
         let is_a_second_copy = !present.insert(key);
         if row.exported.is_some_and(|it| it.cents > 0) {
             // A date that has long passed must not hide the later one that the ledger gives.
@@ -45,6 +47,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
             }
             continue;
         }
+        let is_overdue =
+            parse_day(&invoice.due).is_some_and(|due| due.0.saturating_add(DAYS_TO_ARRIVE) < today.0);
         let mut invoice = invoice.clone();
         // It may be paid on any date that a copy has given, until a person sends it with only a later one.
         let is_its_word = files.sender == Sender::Person && !is_a_second_copy && !invoice.due.is_empty();
@@ -56,10 +60,14 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
             let pay_day = choices.next_pay_day(row, row.dated.unwrap_or_default());
             if pay_day.is_none_or(|day| today < day) || (is_new && row.pay_day.is_none()) {
                 row.dated = Some(today);
+                row.doubts.remove(&Doubt::CameOverdue);
             }
         } else if is_new || came_early {
             let is_credible = issued > fresh_start && !is_ahead_of(today);
             row.dated = issued.filter(|_| is_credible).map(|issued| issued.min(today));
+            if is_overdue {
+                row.doubt(Doubt::CameOverdue);
+            }
         }
     }
 

@@ -37,7 +37,7 @@ impl Stop {
 
     /// For a payment of that day that has fitted, and may be for other invoices too.
     pub(super) fn for_those_to_come(day: Day) -> Self {
-        Self::new(Doubt::Payment { day, cents: None }, day, 0)
+        Self::new(Doubt::Payment { day, cents: None, is_on_account: false }, day, 0)
     }
 
     /// For one that is not believed.
@@ -100,14 +100,23 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
     for (evidence, is_news) in all.iter().zip(sheet.seen.note(&all)) {
         if !is_news {
             // A payment may come before the second of its bills.
-            let named = Vec::from_iter(named(sheet, evidence).filter(|key| new.contains(key)));
-            named.into_iter().for_each(|key| take_out(sheet, key, evidence, false, files, facts));
+            let named = BTreeSet::from_iter(named(sheet, evidence));
+            let how = how_it_closes(sheet, evidence, &named, facts);
+            for key in named {
+                let is_completed = how == Closed::Paid && sheet.rows[&key].closed == Some(Closed::PartPaid);
+                if new.contains(&key) || is_completed {
+                    take_out(sheet, key, evidence, how, files, facts);
+                }
+            }
             continue;
         }
         let day = evidence.day.map_or(given.day, |day| day.min(given.day));
         let doubt = match evidence.kind {
             EvidenceKind::Note => Doubt::Note { day, cents: evidence.cents },
-            EvidenceKind::Payment | EvidenceKind::PassedOver => Doubt::Payment { day, cents: evidence.cents },
+            EvidenceKind::Payment | EvidenceKind::PassedOver => {
+                let is_on_account = evidence.partner.is_some() && named(sheet, evidence).next().is_none();
+                Doubt::Payment { day, cents: evidence.cents, is_on_account }
+            }
             EvidenceKind::Unread => Doubt::Unread(day),
         };
         let scopes = take(sheet, evidence, files, facts);
@@ -218,7 +227,14 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
         let is_named = |key: &&Key| key.side == evidence.side && evidence.words.contains(&key.number);
         let rows = sheet.rows.keys().take_while(|_| !evidence.words.is_empty());
         for key in Vec::from_iter(rows.filter(is_named).copied()) {
-            take_out(sheet, key, evidence, false, files, facts);
+            take_out(
+                sheet,
+                key,
+                evidence,
+                how_it_closes(sheet, evidence, &BTreeSet::new(), facts),
+                files,
+                facts,
+            );
         }
         return Vec::from_iter((evidence.cents != Some(0)).then_some((evidence.side, None)));
     };
@@ -228,8 +244,7 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
     let room = own.iter().fold(0, |sum: u64, key| sum.saturating_add(room_on(sheet, key, is_a_note, facts)));
     let fits = evidence.cents.is_some_and(|cents| cents <= room);
     let was_billed = |key: &Key| sheet.rows.get(key).is_some_and(|row| row.billed().is_some());
-    let billed =
-        own.iter().filter_map(|key| sheet.rows[key].billed()).fold(0, |sum, it| it.0.saturating_add(sum));
+    let how = how_it_closes(sheet, evidence, &own, facts);
 
     // A buyer who writes a note may appear in it as the seller, and a payment may be net of an invoice to its payee.
     let may_be_swapped = is_a_note && !own.iter().any(was_billed);
@@ -242,7 +257,7 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
         scopes.extend(other_ids(sheet, evidence, key(&0)));
     }
     for key in own.iter().copied().chain(unknown).chain(swapped) {
-        take_out(sheet, key, evidence, evidence.cents >= Some(billed), files, facts);
+        take_out(sheet, key, evidence, how, files, facts);
     }
     let only = own.first().filter(|it| own.len() == 1 && evidence.numbers == [it.number]);
     if let Some(row) = only.filter(|_| fits).and_then(|key| sheet.rows.get_mut(key)) {
@@ -266,8 +281,24 @@ fn room_on(sheet: &Sheet, key: &Key, is_a_note: bool, facts: &Facts) -> u64 {
     line.and_then(|it| u64::try_from(it).ok()).unwrap_or(0).saturating_sub(facts.at_stake_on(key))
 }
 
-fn take_out(sheet: &mut Sheet, key: Key, evidence: &Evidence, is_whole: bool, files: &Files, facts: &Facts) {
-    let is_a_note = evidence.kind == EvidenceKind::Note;
+/// It settles the bills that it names only if they are known, and it is for all of them.
+fn how_it_closes(sheet: &Sheet, evidence: &Evidence, own: &BTreeSet<Key>, facts: &Facts) -> Closed {
+    let billed =
+        own.iter().filter_map(|key| sheet.rows[key].billed()).fold(0, |sum, it| it.0.saturating_add(sum));
+    let notes = own
+        .iter()
+        .filter_map(|key| sheet.rows[key].credit_note())
+        .fold(0, |sum, it| it.1.saturating_add(sum));
+    let left = remainders::sum(sheet, own, facts)[1].saturating_sub(notes);
+    let is_known = own.iter().any(|key| sheet.rows[key].invoice.is_some());
+    match evidence.kind {
+        EvidenceKind::Note => Closed::Credited { is_whole: billed > 0 && evidence.cents >= Some(billed) },
+        _ if is_known && (evidence.cents >= Some(left) || evidence.entry_cents == Some(left)) => Closed::Paid,
+        _ => Closed::PartPaid,
+    }
+}
+
+fn take_out(sheet: &mut Sheet, key: Key, evidence: &Evidence, how: Closed, files: &Files, facts: &Facts) {
     let list = sheet.date_of_list(&key);
     if evidence.kind == EvidenceKind::Payment
         && evidence.day.zip(list).is_some_and(|(day, list)| day < list.day)
@@ -277,7 +308,12 @@ fn take_out(sheet: &mut Sheet, key: Key, evidence: &Evidence, is_whole: bool, fi
     // Only a later list brings it back.
     sheet.amended_ms = sheet.amended_ms.max(files.given.ms);
     let row = sheet.row(key);
-    row.close(if is_a_note { Closed::Credited { is_whole } } else { Closed::Paid }, facts);
+    row.close(how, facts);
+    if how == Closed::Paid && row.closed == Some(Closed::Credited { is_whole: false }) {
+        row.closed = Some(how);
+        // Its note still counts if the payment is undone.
+        row.doubt(Doubt::Note { day: files.given.day, cents: None });
+    }
     row.paid.iter_mut().for_each(|it| it.awaits_entry = false);
 }
 

@@ -250,6 +250,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> Vec<K
         let mut has_one_gone = false;
         for (_, row) in sheet.rows.iter_mut().filter(|(key, _)| open.binary_search(key).is_err()) {
             if row.exported.take().is_some() {
+                row.last_billed = row.billed().filter(|_| row.paid.is_some()).or(row.last_billed);
                 row.invoice = None;
                 has_one_gone = true;
             }

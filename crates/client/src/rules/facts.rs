@@ -36,6 +36,8 @@ pub struct Facts {
     pub skipped_runs: u64,
     /// Each number's setoffs, oldest first. Those up to [`Sheet::needs_runs_after`](super::Sheet::needs_runs_after) may be left out.
     pub setoffs: BTreeMap<Key, Vec<Setoff>>,
+    /// The last run of each sum of erased statements, with its first.
+    pub sums: BTreeMap<RunId, RunId>,
     /// The last run whose statement is erased or unreadable.
     pub missing: Option<Missing>,
     /// The most that the runs in progress can set off on each number, unless one of their books is not here.
@@ -76,6 +78,7 @@ impl Facts {
             published: RunId(0),
             skipped_runs: 0,
             setoffs: BTreeMap::new(),
+            sums: BTreeMap::new(),
             missing: None,
             at_stake: Some(HashMap::new()),
             has_lapsed: false,
@@ -109,6 +112,12 @@ impl Facts {
 
     pub(super) fn at_stake_on(&self, key: &Key) -> u64 {
         self.at_stake.as_ref().and_then(|all| all.get(key)).copied().unwrap_or(0)
+    }
+
+    /// The last run of a sum with a setoff of this number, of which an amount that is booked through `run` shows a part.
+    pub(super) fn sum_across(&self, run: RunId, key: &Key) -> Option<RunId> {
+        let last = self.setoffs_after(run, key).first()?.run;
+        self.sums.get(&last).is_some_and(|&first| first <= run).then_some(last)
     }
 
     pub(super) fn missing_after(&self, run: RunId) -> Option<Missing> {

@@ -112,7 +112,7 @@ fn compare(
             continue;
         }
         row.is_confirmed = false;
-        row.doubts.retain(|it| !matches!(it, Doubt::OldList | Doubt::LeftTheList));
+        row.doubts.retain(|it| !matches!(it, Doubt::OldList | Doubt::LeftTheList | Doubt::CameOverdue));
         let has_fallen = before.lines.get(key).is_some_and(|&line| row.line(key, facts) < Some(line));
         let is_later =
             sheet.exports.iter().any(|it| Some(it.id) == exported.file && it.date.ms >= sheet.amended_ms);

@@ -1,10 +1,12 @@
 //! A person's word on single invoices: withdrawals, pay days, their undoing, and confirmations.
 
+use std::collections::BTreeSet;
+
 use gridlock_book::{Day, Side};
 
 use super::{
-    Barred, Closed, Confirmation, Doubt, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet, Which,
-    offer, parse_day,
+    Barred, Closed, Confirmation, Doubt, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet, Trace,
+    Which, offer, parse_day,
 };
 
 /// For so many days after a doubt was open, an undo for many invoices means no more than to answer that.
@@ -79,7 +81,8 @@ impl Sheet {
         if self.knows_none() { keys.len() } else { self.listed_among(keys) }
     }
 
-    fn knows_none(&self) -> bool {
+    /// Whether no files have come since a fresh start.
+    pub fn knows_none(&self) -> bool {
         self.awaits_files && self.rows.values().all(|row| row.invoice.is_none())
     }
 
@@ -180,6 +183,8 @@ impl Sheet {
                 row.lowest_cents = None;
             }
         });
+        let lifted = BTreeSet::from_iter(marked.iter().filter(|_| which.is_by_number()).map(Trace::of));
+        self.traces.retain(|it| !lifted.contains(it));
         self.wait_for_newer_files(&marked, given_ms);
         let is_one_number = matches!(which, Which::With { number: Some(_), .. });
         Ok(if is_one_number { keys.len().min(1) } else { keys.len() })
@@ -222,6 +227,14 @@ impl Sheet {
         let Some(row) = self.rows.get_mut(&key) else { return };
         if row.doubts.iter().any(|it| it.needs_open() && it.is_of_evidence() && *it != Doubt::LowerSince) {
             self.stops.entry((key.scope(), true)).and_modify(|stop| stop.is_answered = true);
+        }
+        // Its amount stays, so that a slip can be put right.
+        if cents == 0 && row.lone_einvoice().is_some() && row.line(&key, facts) > Some(0) {
+            row.note_going_out(facts);
+            row.closed = Some(Closed::Paid);
+            row.credited = None;
+            self.revision = self.revision.wrapping_add(1);
+            return;
         }
         let is_as_listed = row.line(&key, facts) == Some(cents.into());
         self.revision = self.revision.wrapping_add((!is_as_listed).into());

@@ -18,7 +18,7 @@
 //! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is offered. | `evidence`, `seen`, `quoted` |
 //! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
-//! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. No amount is in two payment runs. | `paying`, `outdating`, `payment_runs`, `taken_credits`, `other_transfers` |
+//! | 8 | [`Change::Pay`] takes bills out for good, and goes by the same verdict as an offer. Later files can only end its figures. No amount is in two payment runs. | `verdict`, `paying`, `outdating`, `payment_runs`, `taken_credits`, `other_transfers` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
 //! | 11 | A cent of a deposit with a fund is spent once. | `cash` |
@@ -56,6 +56,7 @@ mod seen;
 mod sheet;
 mod taken_credits;
 mod twins;
+mod verdict;
 
 pub use self::{
     afresh::start_afresh,

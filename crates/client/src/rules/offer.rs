@@ -14,11 +14,14 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use gridlock_book::{Day, FirmTag, MAX_AMOUNT_CENTS, Side};
+use gridlock_book::{Day, FirmTag, Side};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Closed, Doubt, Facts, Key, Row, Sheet, parse_day};
+use super::{
+    Doubt, Facts, Key, Row, Sheet, parse_day,
+    verdict::{Verdict, Verdicts},
+};
 
 /// What a sheet brings to a book.
 #[derive(Clone, Debug, Default)]
@@ -60,7 +63,7 @@ pub struct Hold {
 impl Hold {
     /// Whether only a confirmation with an amount lifts it.
     pub fn needs_open(self) -> bool {
-        matches!(self.reason, Reason::Credited | Reason::MayBeBooked)
+        matches!(self.reason, Reason::Credited | Reason::PartlySettled | Reason::MayBeBooked)
             || self.doubt.is_some_and(Doubt::needs_open)
     }
 }
@@ -75,7 +78,7 @@ pub enum Reason {
     Paid,
     /// It counts as paid, since a payment names it or its e-invoice was away.
     Closed,
-    /// A credit note or a correction names it.
+    /// A credit note or a correction takes back all of it.
     Credited,
     /// No word that it is open counts any more.
     AwaitsFiles,
@@ -99,6 +102,8 @@ pub enum Reason {
     MissingBook,
     /// It is not [due soon enough](Sheet::due_within_days). That is the firm's wish, and needs no attention.
     NotDue,
+    /// A payment or a note for less than is left of it names it, or may be for it.
+    PartlySettled,
 }
 
 impl Reason {
@@ -138,8 +143,6 @@ struct Line<'a> {
     spare_cents: i128,
     /// The ledger's basis, if it speaks for this number.
     basis: Option<RunId>,
-    /// The run whose statement it lacks.
-    missing: Option<RunId>,
 }
 
 /// What the lines of all accounts are made from.
@@ -148,12 +151,14 @@ struct Reckoning<'a> {
     facts: &'a Facts,
     has_a_ledger: bool,
     bases: [RunId; 2],
+    verdicts: Verdicts<'a>,
 }
 
 /// Decides what is offered.
 pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
     let bases = Side::BOTH.map(|side| sheet.basis_of(side));
-    let reckoning = Reckoning { sheet, facts, has_a_ledger: sheet.has_a_ledger(), bases };
+    let verdicts = Verdicts::new(sheet, facts);
+    let reckoning = Reckoning { sheet, facts, has_a_ledger: sheet.has_a_ledger(), bases, verdicts };
     let mut keys = Vec::from_iter(sheet.rows.keys().chain(sheet.credits.keys()).copied());
     if reckoning.has_a_ledger {
         keys.extend(facts.setoffs.keys().chain(facts.at_stake.iter().flat_map(|it| it.keys())));
@@ -210,55 +215,25 @@ impl<'a> Reckoning<'a> {
         };
         let cents = gross - i128::from(sheet.credits.get(&key).copied().unwrap_or(0));
         let spare_cents = if has_ended { cents.min(0) } else { cents } - i128::from(facts.at_stake_on(&key));
-        // The ledger's account may be short by the setoffs on numbers that have left it.
-        let of_ledger = facts.missing_after(basis.map_or(side_basis, |it| it.min(side_basis)));
-        let missing = unknown_run.or(of_ledger.filter(|_| self.has_a_ledger));
-        Line { key, row, cents, spare_cents, basis, missing: missing.map(|it| it.run) }
+        Line { key, row, cents, spare_cents, basis }
     }
 
-    /// What a number would offer if nothing bounded its account. `is_beside_a_misfit` if another does not add up.
-    fn offer_line(&self, line: &Line, row: &Row, is_beside_a_misfit: bool) -> Offered {
-        let Self { sheet, facts, .. } = self;
-        let key = &line.key;
-        let last = facts.last_setoff(row.exported.map(|it| it.basis), key);
-        let own =
-            row.line(key, facts).unwrap_or(0) - i128::from(sheet.credits.get(key).copied().unwrap_or(0));
-        let cents = own.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
-        let misfit = row.fails_to_add_up(key, facts);
-        let may_be_booked = self.may_be_booked(row, misfit);
-        let left_cents = cents.min(last.map_or(u64::MAX, |it| it.left_cents));
-        let beside = (is_beside_a_misfit && !row.is_confirmed).then_some(Doubt::Beside);
-        let doubts = row.doubts.iter().copied().chain(beside).filter(|_| cents > 0);
-        let doubt = doubts.chain(misfit).min();
-
-        let last_day = sheet.choices.last_day(row);
-        let (reason, run) = match (row.closed, doubt) {
-            _ if row.paid.is_some() && !row.waits_as_a_rest() => (Reason::Paid, RunId(0)),
-            _ if row.is_withdrawn => (Reason::Withdrawn, RunId(0)),
-            (Some(Closed::Credited { .. }), _) => (Reason::Credited, RunId(0)),
-            (Some(_), _) => (Reason::Closed, RunId(0)),
-            _ if line.missing.is_some() => (Reason::MissingStatement, line.missing.unwrap_or_default()),
-            _ if row.lacks_marks && left_cents > 0 && !may_be_booked => (Reason::MissingMarks, RunId(0)),
-            _ if facts.at_stake.is_none() => (Reason::MissingBook, facts.published.next()),
-            (_, Some(Doubt::NotItsRemainder { run, .. })) if may_be_booked => (Reason::MayBeBooked, run),
-            (
-                _,
-                Some(
-                    Doubt::NotItsRemainder { run, .. }
-                    | Doubt::LateSetoff(run)
-                    | Doubt::PaidLikeItsSetoff(run),
-                ),
-            ) => (Reason::DoesNotAddUp, run),
-            (_, Some(Doubt::BilledAnew)) => (Reason::BilledAnew, RunId(0)),
-            (_, Some(Doubt::AnotherId)) => (Reason::PaidUnderAnotherId, RunId(0)),
-            (_, Some(_)) => (Reason::DoesNotAddUp, RunId(0)),
-            _ if last_day.is_none() || (cents > 0 && self.needs_a_new_word(row)) => {
-                (Reason::AwaitsFiles, RunId(0))
+    /// What a number would offer if nothing bounded its account.
+    fn offer_line(&self, key: &Key, row: &Row) -> Offered {
+        let Verdict { line_cents, left_cents, hold, .. } = self.verdicts.on(key, row);
+        let last_day = self.sheet.choices.last_day(row);
+        let because = |reason| Hold { reason, run: RunId(0), doubt: hold.and_then(|it| it.doubt) };
+        let hold = match hold {
+            _ if row.paid.is_some() && !row.waits_as_a_rest() => because(Reason::Paid),
+            Some(hold) => hold,
+            _ if last_day.is_none() || (line_cents > 0 && self.needs_a_new_word(row)) => {
+                because(Reason::AwaitsFiles)
             }
-            _ if left_cents > 0 && self.is_not_due(row) => (Reason::NotDue, RunId(0)),
+            _ if left_cents > 0 && self.is_not_due(row) => because(Reason::NotDue),
             _ => {
-                let raised = last.filter(|_| cents > left_cents);
-                let held_back = raised.map(|it| Hold { reason: Reason::Raised, run: it.run, doubt: None });
+                let last = self.facts.last_setoff(row.exported.map(|it| it.basis), key);
+                let raised = last.filter(|_| line_cents > left_cents);
+                let held_back = raised.map(|it| Hold { run: it.run, ..because(Reason::Raised) });
                 return Offered {
                     cents: left_cents,
                     left_cents,
@@ -267,7 +242,7 @@ impl<'a> Reckoning<'a> {
                 };
             }
         };
-        Offered { cents: 0, left_cents, last_day: Day(0), held_back: Some(Hold { reason, run, doubt }) }
+        Offered { cents: 0, left_cents, last_day: Day(0), held_back: Some(hold) }
     }
 
     fn is_not_due(&self, row: &Row) -> bool {
@@ -275,14 +250,6 @@ impl<'a> Reckoning<'a> {
         let bill = row.invoice.as_ref().filter(|it| it.side == Side::Payable);
         let due = bill.and_then(|it| row.pay_day.or(parse_day(&it.due)));
         due.is_some_and(|due| due.0 > self.facts.now.day.0.saturating_add(days))
-    }
-
-    /// Whether it fails to add up only for want of the firm's word that its last setoff is booked.
-    fn may_be_booked(&self, row: &Row, misfit: Option<Doubt>) -> bool {
-        let Some((Doubt::NotItsRemainder { run, left_cents }, exported)) = misfit.zip(row.exported) else {
-            return false;
-        };
-        run > exported.basis.min(self.sheet.said_booked()) && exported.cents <= left_cents
     }
 
     /// Whether it has dropped out, and would take part if its e-invoice were new, or its list no copy.
@@ -298,15 +265,9 @@ impl<'a> Reckoning<'a> {
 
     fn offer_account(&self, lines: &[Line]) -> Vec<(Key, Offered)> {
         let listed =
-            || lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
-        let is_a_misfit = |(line, row): (&Line, &Row)| {
-            let misfit =
-                row.fails_to_add_up(&line.key, self.facts).filter(|_| row.is_open() && row.dated.is_some());
-            misfit.is_some() && !self.may_be_booked(row, misfit)
-        };
-        let has_a_misfit = listed().any(is_a_misfit);
+            lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
         let mut offers =
-            Vec::from_iter(listed().map(|(line, row)| (line, row, self.offer_line(line, row, has_a_misfit))));
+            Vec::from_iter(listed.map(|(line, row)| (line, row, self.offer_line(&line.key, row))));
         let short = || lines.iter().filter(|line| line.spare_cents < 0);
         let mut shortfall: i128 = short().map(|line| -line.spare_cents).sum();
         if shortfall > 0 {
@@ -351,8 +312,9 @@ impl<'a> Reckoning<'a> {
         let is_the_lists = |line: &Line| {
             let is_elsewhere =
                 |row: &Row| row.lowest_cents > Some(0) || row.einvoice.is_some_and(|it| !it.was_exported);
-            line.basis.is_some()
-                && line.missing.is_none()
+            // The ledger's account may be short by the setoffs on numbers that have left it.
+            let side_basis = self.bases[account.side as usize];
+            line.basis.is_some_and(|it| self.facts.missing_after(it.min(side_basis)).is_none())
                 && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
         };
         let Sheet { exported_sides, listed_sides, einvoices_forgotten_through, .. } = self.sheet;

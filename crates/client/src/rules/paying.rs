@@ -5,14 +5,17 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
 };
 
 use gridlock_book::{Day, Side};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Facts, Key, NetTransfer, OtherTransfer, Outcome, Row, Sheet};
+use super::{
+    Doubt, Facts, Hold, Key, NetTransfer, OtherTransfer, Outcome, Reason, Row, Sheet, Trace,
+    verdict::{Verdicts, Word},
+};
 
 /// See [`Change::Pay`](super::Change::Pay).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,7 +75,7 @@ pub struct Transfer {
     pub run: u32,
     /// What goes to the bank.
     pub cents: u64,
-    /// What was taken off for its account's credits.
+    /// What was taken off for its credit note.
     pub credit_cents: u64,
     /// What its list will have as open once the payment and all setoffs are booked.
     pub rest_cents: u64,
@@ -124,9 +127,15 @@ pub enum NoFigure {
     /// No amount was given, and the files have none.
     #[error("it is not in the files that you last sent, so check the firm and the number")]
     NotListed,
-    /// No amount was given, and that of the files is in doubt.
-    #[error("its amount in your last files may be out of date, since it may be paid, credited or booked")]
-    NeedsAmount,
+    /// The verdict on it is not answered by what the firm has given.
+    #[error("it {0}")]
+    HeldBack(Hold),
+    /// The sheet [lacks files](Sheet::lacks_files).
+    #[error("your newest files are not sent, or not all of them were taken")]
+    OldFiles,
+    /// Its amount is above that of the files.
+    #[error("its amount is more than the {}.{:02} that your files leave of it", .0 / 100, .0 % 100)]
+    AboveFiles(u64),
     /// It has had such a figure, and later files have lowered that.
     #[error("since its last figure, your files have shown less, or that it is paid, credited or gone")]
     LowerSince,
@@ -148,15 +157,24 @@ pub enum NoFigure {
     /// A payment run has it.
     #[error("it is in payment run {0}")]
     InPaymentRun(u32),
-    /// For a payment run: it has had a figure, or the files show it as paid.
+    /// The files have shown it as paid. For a payment run, also that it has had a figure.
     #[error("it went through `pay` before, or your files have shown it as paid")]
     PaidBefore,
-    /// For a payment run: it may be disputed.
+    /// It may be disputed.
     #[error("it is withdrawn")]
     Withdrawn,
-    /// For a payment run: its supplier collects it.
-    #[error("its e-invoice says that it is collected by direct debit")]
+    /// Its supplier may collect it.
+    #[error("your files say that it is collected, or is not paid by a plain transfer")]
     Collected,
+    /// For a payment run: the firm has said when it is paid, as it does of a direct debit.
+    #[error("it has a pay day, so it may be collected or paid otherwise")]
+    HasAPayDay,
+    /// That may be its payment, or a setoff that is booked on account.
+    #[error("your files have a credit or a payment with that firm which is not allocated")]
+    UnallocatedCredit,
+    /// For a payment run: only a part of it is asked for.
+    #[error("setoffs cover the amount that you gave, but your files leave more of it open")]
+    PartSetOff,
     /// For a payment run: its transfer is net of a credit that is spent, or may be.
     #[error("its transfer takes off a credit that another transfer has taken, or may have")]
     CreditTaken,
@@ -180,7 +198,12 @@ impl NoFigure {
             Self::NotSaved => "not_saved",
             Self::WaitsForRun(_) => "waits_for_run",
             Self::NotListed => "no_such_invoice",
-            Self::NeedsAmount => "needs_amount",
+            Self::HeldBack(_) => "needs_amount",
+            Self::OldFiles => "old_files",
+            Self::AboveFiles(_) => "above_files",
+            Self::HasAPayDay => "pay_day",
+            Self::UnallocatedCredit => "unallocated_credit",
+            Self::PartSetOff => "part_set_off",
             Self::LowerSince => "lower_since",
             Self::SayWhatIsBooked(_) => "say_what_is_booked",
             Self::NotPublished(_) => "not_published",
@@ -200,7 +223,8 @@ impl NoFigure {
 
 impl Sheet {
     pub(super) fn pay(&mut self, paying: &Paying, facts: &Facts) -> Outcome {
-        let figures = self.take_out_to_pay(paying, facts);
+        let figures = self.figures(paying, facts);
+        self.take_out_to_pay(&paying.bills, facts);
         for (&bill, cents) in paying.bills.iter().zip(figures) {
             let Some(paid) = self.row(bill.key).paid.as_mut().filter(|it| !matches!(it.way, Way::InRun(_)))
             else {
@@ -216,19 +240,22 @@ impl Sheet {
         Ok(paying.bills.len())
     }
 
-    /// Gives their figures. An unknown number may be mistyped, or bill another anew. So it stops its account.
-    pub(super) fn take_out_to_pay(&mut self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
+    /// An unknown number may be mistyped, or bill another anew. So it stops the other bills of its account.
+    pub(super) fn take_out_to_pay(&mut self, bills: &[Bill], facts: &Facts) {
         let mut unknown = BTreeMap::new();
-        for &Bill { key, cents } in &paying.bills {
+        let mut doubts = Vec::new();
+        for &Bill { key, cents } in bills {
             let row = self.row(key);
             if !row.is_in_files() && row.is_open() {
-                unknown.insert(key.scope(), Doubt::Payment { day: facts.now.day, cents });
+                unknown
+                    .insert(key.scope(), Doubt::Payment { day: facts.now.day, cents, is_on_account: false });
             }
+            doubts.push(row.doubts.clone());
         }
         unknown.into_iter().for_each(|(scope, doubt)| self.stop(scope, doubt, facts.now));
-        let figures = self.figures(paying, facts);
-        for bill in &paying.bills {
+        for (bill, doubts) in bills.iter().zip(doubts) {
             let row = self.row(bill.key);
+            row.doubts = doubts;
             row.note_going_out(facts);
             row.paid.get_or_insert(Paid {
                 on: facts.now.day,
@@ -237,7 +264,6 @@ impl Sheet {
                 ..Paid::default()
             });
         }
-        figures
     }
 
     /// Of a saved sheet: the figure that it has for each bill, or why it has none.
@@ -247,8 +273,8 @@ impl Sheet {
                 // A full backup has kept only its bar.
                 return anew.and_then(|cents| self.bars(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
             };
-            if let Some(transfer) = row.transfer() {
-                return Err(NoFigure::InPaymentRun(transfer.run));
+            if let Err(NoFigure::InPaymentRun(_) | NoFigure::OldFiles) = anew {
+                return anew;
             }
             match row.paid.ok_or(NoFigure::NotSaved)?.figure {
                 Some(it) if it.answers(bill, paying.booked) || (bill.cents.is_none() && anew.is_err()) => {
@@ -258,12 +284,6 @@ impl Sheet {
             }
         };
         paying.bills.iter().zip(self.figures(paying, facts)).map(left).collect()
-    }
-
-    /// A lost book may have had a bill that is not listed here.
-    pub(super) fn may_lack_marks(&self, key: &Key) -> bool {
-        let listed = self.rows.get(key).filter(|row| row.is_in_files());
-        listed.map_or(self.marks_lost_on.is_some(), |row| row.lacks_marks)
     }
 
     /// The facts must reach back to [`Paying::booked`], or else to the first run.
@@ -280,25 +300,22 @@ struct Reckoning<'a> {
     sheet: &'a Sheet,
     facts: &'a Facts,
     booked: Option<RunId>,
-    /// Only a run takes credits off.
+    verdicts: Verdicts<'a>,
+    /// Nobody looks at each line of a run's file.
     is_for_a_run: bool,
+    is_for_one_bill: bool,
+    lacks_files: bool,
+    have_left: HashSet<Trace>,
+    /// See [`Sheet::bills_beside_credits`].
+    beside_credits: HashMap<Key, NoFigure>,
+    /// The bills whose transfers list their credit notes.
+    are_net: HashSet<Key>,
     has_a_ledger: bool,
     by_account: HashMap<Key, LastRuns>,
     /// Of those, the ones whose setoffs no plain row of their own bears.
     strays_by_account: HashMap<Key, LastRuns>,
     by_number: HashMap<u64, LastRuns>,
     strays_by_number: HashMap<u64, LastRuns>,
-}
-
-impl Row {
-    /// Whether the files have it as open, and nothing speaks against them.
-    pub(super) fn is_plain(&self) -> bool {
-        self.is_in_files()
-            && (self.closed.is_none() || self.credit_note().is_some())
-            && self.doubts.is_empty()
-            && !self.lacks_marks
-            && !self.has_risen()
-    }
 }
 
 impl<'a> Reckoning<'a> {
@@ -314,7 +331,13 @@ impl<'a> Reckoning<'a> {
             sheet,
             facts,
             booked: paying.booked,
+            verdicts: Verdicts::new(sheet, facts),
             is_for_a_run: paying.request.is_some(),
+            is_for_one_bill: paying.request.is_none() && paying.bills.len() == 1,
+            lacks_files: sheet.lacks_files(),
+            have_left: sheet.traces.iter().copied().collect(),
+            beside_credits: sheet.bills_beside_credits(paying, facts),
+            are_net: paying.net_transfers.iter().flat_map(|it| sheet.with_their_notes(it)).collect(),
             has_a_ledger: sheet.has_a_ledger(),
             by_account: HashMap::new(),
             strays_by_account: HashMap::new(),
@@ -325,14 +348,15 @@ impl<'a> Reckoning<'a> {
             let bears_them = |row: &Row| {
                 let is_at_its_remainder =
                     row.exported.map(|it| it.cents) == facts.last_setoff(None, &key).map(|it| it.left_cents);
-                row.is_plain()
+                this.is_plain(&key, row)
                     && (is_at_its_remainder
                         || (row.fails_to_add_up(&key, facts).is_none()
                             && row.line(&key, facts) >= Some(facts.at_stake_on(&key).into())))
             };
+            let is_a_stray = !sheet.rows.get(&key).is_some_and(bears_them);
             this.by_account.entry(key.account()).or_default().push(last);
             this.by_number.entry(key.number).or_default().push(last);
-            if !sheet.rows.get(&key).is_some_and(bears_them) {
+            if is_a_stray {
                 this.strays_by_account.entry(key.account()).or_default().push(last);
                 this.strays_by_number.entry(key.number).or_default().push(last);
             }
@@ -340,36 +364,111 @@ impl<'a> Reckoning<'a> {
         this
     }
 
-    fn figure(&self, Bill { key, cents }: Bill) -> Result<u64, NoFigure> {
+    /// Whether the files have it, and nothing says that it may be another number's debt.
+    fn is_plain(&self, key: &Key, row: &Row) -> bool {
+        row.is_in_files()
+            && self.verdicts.on(key, &Row { is_withdrawn: false, ..row.clone() }).needs <= Word::Ledger
+    }
+
+    fn figure(&self, bill @ Bill { key, cents }: Bill) -> Result<u64, NoFigure> {
         let Self { sheet, facts, booked, .. } = *self;
-        if let Some(run) = booked.filter(|&run| run > facts.published) {
-            return Err(NoFigure::NotPublished(run));
+        let mark = sheet.rows.get(&key);
+        let paid = mark.and_then(|row| row.paid).or(sheet.settled.has(key).then_some(Paid::SETTLED));
+        match paid.map(|it| it.way) {
+            Some(Way::InRun(transfer)) => return Err(NoFigure::InPaymentRun(transfer.run)),
+            Some(Way::ByHand) if self.is_for_a_run => return Err(NoFigure::PaidBefore),
+            _ if self.lacks_files => return Err(NoFigure::OldFiles),
+            _ => booked
+                .filter(|&run| run > facts.published)
+                .map_or(Ok(()), |run| Err(NoFigure::NotPublished(run)))?,
         }
+        let row = mark.filter(|row| row.is_in_files());
+        // A lost book may have had a bill that is not listed here.
+        if row.map_or(sheet.marks_lost_on.is_some(), |row| row.lacks_marks) {
+            return Err(NoFigure::MissingMarks);
+        }
+        let outdated_cents = paid.and_then(|it| it.outdated_cents);
+        let word = match cents {
+            Some(_) if self.is_for_one_bill => Word::LowerAmount,
+            Some(_) => Word::Ledger,
+            None => Word::Bare,
+        };
+        self.judge(bill, word).map_err(|why| match why {
+            NoFigure::PaidBefore | NoFigure::NotListed if outdated_cents.is_some() => NoFigure::LowerSince,
+            why => why,
+        })?;
         if facts.at_stake.is_none() || facts.at_stake_on(&key) > 0 {
             return Err(NoFigure::WaitsForRun(facts.published.next()));
         }
-        let row = sheet.rows.get(&key).filter(|row| row.is_in_files());
-        if sheet.may_lack_marks(&key) {
-            return Err(NoFigure::MissingMarks);
-        }
-        let paid = sheet.rows.get(&key).and_then(|row| row.paid);
-        let outdated_cents =
-            paid.or(sheet.settled.has(key).then_some(Paid::SETTLED)).and_then(|it| it.outdated_cents);
-        let unlisted = if outdated_cents.is_some() { NoFigure::LowerSince } else { NoFigure::NotListed };
-        let by_the_files = || self.by_the_files(key, row.ok_or(unlisted)?);
+        let by_the_files = || self.by_the_files(key, row.ok_or(NoFigure::NotListed)?);
         let Some(cents) = cents else { return by_the_files() };
         let cents = self.by_its_amount(key, row, cents)?;
         // The amount may be from the same old table.
-        let is_current =
-            outdated_cents.is_none_or(|it| cents < it) || by_the_files().is_ok_and(|it| cents <= it);
-        is_current.then_some(cents).ok_or(NoFigure::LowerSince)
+        let is_borne_out = || self.judge(Bill { key, cents: None }, Word::Bare).and_then(|()| by_the_files());
+        if outdated_cents.is_some_and(|it| cents >= it) && !is_borne_out().is_ok_and(|it| cents <= it) {
+            return Err(NoFigure::LowerSince);
+        }
+        let Some(row) = row else {
+            let is_news = outdated_cents.is_some() || !self.have_left.contains(&Trace::of(&key));
+            return is_news.then_some(cents).ok_or(NoFigure::PaidBefore);
+        };
+        let listed = self.left_by_its_files(key, row);
+        let note = row.credit_note().filter(|_| !self.are_net.contains(&key)).map_or(0, |it| it.1);
+        match listed.saturating_sub(note) {
+            most if cents > most => Err(NoFigure::AboveFiles(most)),
+            1.. if cents == 0 && self.is_for_a_run => Err(NoFigure::PartSetOff),
+            _ if cents == listed => self.judge(bill, word.min(Word::Amount)).map(|()| cents),
+            _ => Ok(cents),
+        }
+    }
+
+    /// Whether the verdict on a bill lets it be paid, beside this word.
+    fn judge(&self, Bill { key, cents }: Bill, word: Word) -> Result<(), NoFigure> {
+        let sheet = self.sheet;
+        let mark = sheet.rows.get(&key);
+        let is_listed = mark.is_some_and(Row::is_in_files);
+        let is_barred =
+            sheet.barred.has(key) || sheet.settled.has(key) || (self.is_for_a_run && sheet.bars(key));
+        if !is_listed && (is_barred || (self.is_for_a_run && self.have_left.contains(&Trace::of(&key)))) {
+            return Err(NoFigure::PaidBefore);
+        }
+        if let Some(row) = mark {
+            let verdict = self.verdicts.on(&key, row);
+            // Only a run notes that it has taken a credit note off.
+            let has_a_note = row.credit_note().is_some() && !self.is_for_a_run && cents.is_none();
+            if let Some(hold) = verdict.hold.filter(|_| has_a_note || verdict.needs > word) {
+                return Err(match (hold.reason, hold.doubt) {
+                    (Reason::Closed, _) | (_, Some(Doubt::WentThroughPay)) => NoFigure::PaidBefore,
+                    (Reason::Withdrawn, _) => NoFigure::Withdrawn,
+                    _ => NoFigure::HeldBack(hold),
+                });
+            }
+            if row.is_collected && word < Word::Amount {
+                return Err(NoFigure::Collected);
+            } else if row.pay_day.is_some() && self.is_for_a_run {
+                return Err(NoFigure::HasAPayDay);
+            }
+        }
+        match self.beside_credits.get(&key) {
+            _ if !is_listed && cents.is_none() => Err(NoFigure::NotListed),
+            Some(&why) if word < Word::Amount => Err(why),
+            _ => Ok(()),
+        }
+    }
+
+    /// The most that they can have as open, if they show all the runs that are said to be booked.
+    fn left_by_its_files(&self, key: Key, row: &Row) -> u64 {
+        let exported = row
+            .exported
+            .map(|it| super::Exported { basis: it.basis.max(self.booked.unwrap_or_default()), ..it });
+        self.verdicts.on(&key, &Row { exported, ..row.clone() }).left_cents
     }
 
     fn by_its_amount(&self, key: Key, row: Option<&Row>, cents: u64) -> Result<u64, NoFigure> {
         let Self { facts, booked, .. } = *self;
         let basis = booked.unwrap_or_default();
         let own = facts.setoffs_after(basis, &key).last().map(|it| it.run);
-        let missing = facts.missing_after(basis).map(|it| it.run);
+        let missing = facts.missing_after(basis).map(|it| it.run).or(facts.sum_across(basis, &key));
         let elsewhere = self.set_off_elsewhere(key, row, basis)?;
         match (booked, own.max(missing).max(elsewhere), missing, elsewhere) {
             (None, Some(run), ..) => Err(NoFigure::SayWhatIsBooked(run)),
@@ -381,15 +480,14 @@ impl<'a> Reckoning<'a> {
 
     fn by_the_files(&self, key: Key, row: &Row) -> Result<u64, NoFigure> {
         let Self { sheet, facts, booked, .. } = *self;
-        let line = row
-            .line(&key, facts)
-            .filter(|_| row.is_plain() && (self.is_for_a_run || row.closed.is_none()))
-            .ok_or(NoFigure::NeedsAmount)?;
+        let line = row.line(&key, facts).unwrap_or(0);
         let basis = row.exported.map_or(sheet.basis_of(key.side), |it| it.basis);
         let missing =
             if row.exported.is_some() { facts.missing_after(basis) } else { row.unknown_run(facts) };
-        if let Some(missing) = missing {
-            return Err(NoFigure::MissingStatement(missing.run));
+        let in_a_sum =
+            row.exported.and_then(|_| facts.sum_across(basis.max(booked.unwrap_or_default()), &key));
+        if let Some(run) = missing.map(|it| it.run).or(in_a_sum) {
+            return Err(NoFigure::MissingStatement(run));
         }
         // The word on what is booked is taken for a list that has none of its own, as far as that can show those runs.
         let file = sheet.exports.iter().find(|file| row.exported.is_some_and(|it| it.file == Some(file.id)));
@@ -401,12 +499,12 @@ impl<'a> Reckoning<'a> {
         }
         // A list that has fallen shows a payment or a booking. Only the firm knows which.
         let (line, basis) = match (row.fails_to_add_up(&key, facts), row.exported) {
-            (Some(Doubt::NotItsRemainder { run, left_cents }), Some(listed))
+            (doubt @ Some(Doubt::NotItsRemainder { run, left_cents }), Some(listed))
                 if listed.cents <= left_cents =>
             {
                 let booked = booked.ok_or(NoFigure::SayWhatIsBooked(run))?;
                 if booked >= run && basis.min(sheet.said_booked()) < run && listed.cents < left_cents {
-                    return Err(NoFigure::NeedsAmount);
+                    return Err(NoFigure::HeldBack(Hold { reason: Reason::MayBeBooked, run, doubt }));
                 }
                 (i128::from(listed.cents) - i128::from(facts.cents_after(booked, &key)), booked)
             }
@@ -427,7 +525,7 @@ impl<'a> Reckoning<'a> {
         basis: RunId,
     ) -> Result<Option<RunId>, NoFigure> {
         let suspects = match row {
-            Some(row) if row.is_plain() => {
+            Some(row) if self.is_plain(&key, row) => {
                 [self.strays_by_account.get(&key.account()), self.strays_by_number.get(&key.number)]
                     .map(|it| it.filter(|_| self.has_a_ledger))
             }

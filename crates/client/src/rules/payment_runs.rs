@@ -3,14 +3,14 @@
 //! A run is *made* by the first book in which no bill of its request waits for anything. From then on that request gets
 //! the same transfers or none. `journal/offers/a-payment-run.md` has the reasons.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use gridlock_book::{Day, Side};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bill, Closed, Doubt, Facts, Figure, NoFigure, OFFER_DAYS, Outcome, Paying, Rejection, Row, Sheet, Trace,
-    Transfer, Way, other_transfers, parse_day,
+    Bill, Doubt, Facts, Figure, Key, NoFigure, Outcome, Paying, Rejection, Row, Sheet, Transfer, Way,
+    other_transfers, parse_day,
 };
 
 /// So many can be repeated. The bills of earlier ones keep their marks.
@@ -56,7 +56,11 @@ impl NoFigure {
     fn holds_up_a_run(self) -> bool {
         matches!(
             self,
-            Self::NotSaved | Self::WaitsForRun(_) | Self::SayWhatIsBooked(_) | Self::NotPublished(_)
+            Self::NotSaved
+                | Self::OldFiles
+                | Self::WaitsForRun(_)
+                | Self::SayWhatIsBooked(_)
+                | Self::NotPublished(_)
         )
     }
 }
@@ -67,23 +71,17 @@ impl Sheet {
         self.payment_runs.iter().find(|it| it.request == request).copied()
     }
 
-    /// The bills of that run. Before it is made, those that are to be paid by this day, and are not known to be
-    /// settled. One without any date counts as due.
-    pub fn due_by(&self, day: Day, request: u64) -> Vec<Bill> {
+    /// The bills of that run, and all others that are to be paid by this day and are not [settled](Row::is_settled). One
+    /// without any date counts as due.
+    pub fn due_by(&self, day: Day, request: u64, facts: &Facts) -> Vec<Bill> {
         let made = self.payment_run(request);
-        let is_due = |row: &Row| {
-            let due = row.invoice.as_ref().and_then(|it| parse_day(&it.due));
-            let is_settled =
-                matches!(row.closed, Some(Closed::Paid | Closed::Gone | Closed::Credited { is_whole: true }))
-                    || row.paid.is_some_and(|it| it.way != Way::Reserved || it.figure.is_some());
-            (!is_settled || row.waits_as_a_rest())
-                && row.pay_day.or(due).or(row.issued()).is_none_or(|due| due <= day)
-        };
-        let is_meant = |row: &Row| {
-            is_due(row) || made.zip(row.transfer()).is_some_and(|(made, it)| made.number == it.run)
+        let is_meant = |key: &Key, row: &Row| {
+            let due = row.pay_day.or(row.invoice.as_ref().and_then(|it| parse_day(&it.due))).or(row.issued());
+            (due <= Some(day) && !row.is_settled(key, facts))
+                || made.zip(row.transfer()).is_some_and(|(made, it)| made.number == it.run)
         };
         let bills =
-            self.listed().into_iter().filter(|(key, _, row)| key.side == Side::Payable && is_meant(row));
+            self.listed().into_iter().filter(|(key, _, row)| key.side == Side::Payable && is_meant(key, row));
         bills.map(|(key, ..)| Bill { key, cents: None }).collect()
     }
 
@@ -98,11 +96,12 @@ impl Sheet {
         if self.payment_run(request).is_some() {
             return Ok(0);
         }
-        let free =
-            paying.bills.iter().zip(self.why_each_is_in_no_run(paying, facts)).filter(|it| it.1.is_none());
-        let paying = Paying { bills: free.map(|it| *it.0).collect(), ..paying.clone() };
-        let figures = self.take_out_to_pay(&paying, facts);
-        if is_late || figures.iter().any(|it| it.is_err_and(NoFigure::holds_up_a_run)) {
+        let all = paying.bills.iter().copied().zip(self.figures_of_a_run(paying, facts));
+        let free = all.filter(|(_, it)| it.err().is_none_or(|it| it.holds_up_a_run()));
+        let (bills, figures): (Vec<_>, Vec<_>) = free.unzip();
+        let paying = Paying { bills, ..paying.clone() };
+        self.take_out_to_pay(&paying.bills, facts);
+        if is_late || self.lacks_files() || figures.iter().any(Result::is_err) {
             return Ok(paying.bills.len());
         }
         let day = facts.now.day;
@@ -115,21 +114,11 @@ impl Sheet {
             bills: 0,
             others_digest,
         };
-        let mut credits = self.credits_to_take_off(facts);
-        for (bill, cents) in paying.bills.iter().zip(figures) {
-            let Ok(cents) = cents else { continue };
-            // An amount that the firm gives has its credits already.
-            let credit_cents = match bill.cents {
-                Some(_) => 0,
-                None => {
-                    let own = self.rows[&bill.key].credit_note().map_or(0, |(_, it)| it.min(cents));
-                    let pool = credits.entry(bill.key.account()).or_default();
-                    let pooled = (cents - own).min(*pool);
-                    *pool -= pooled;
-                    own + pooled
-                }
-            };
+        for (bill, cents) in paying.bills.iter().zip(figures.into_iter().flatten()) {
             let row = self.row(bill.key);
+            // An amount that the firm gives has its credits already.
+            let credit_cents =
+                row.credit_note().filter(|_| bill.cents.is_none()).map_or(0, |it| it.1.min(cents));
             let line = row.line(&bill.key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
             let Some(paid) = &mut row.paid else { continue };
             paid.figure = Some(Figure { cents, open_cents: bill.cents, booked: paying.booked });
@@ -153,24 +142,20 @@ impl Sheet {
     /// Of a saved sheet that has taken this request.
     pub fn transfers(&self, paying: &Paying, facts: &Facts) -> Result<Transfers, NoTransfers> {
         let run = paying.request.and_then(|it| self.payment_run(it));
-        let verdict = |((bill, why), figure): ((&Bill, Option<NoFigure>), Result<u64, NoFigure>)| {
+        let verdict = |(bill, figure): (&Bill, Result<u64, NoFigure>)| {
             let row = self.rows.get(&bill.key).filter(|row| row.paid.is_some_and(|it| it.figure.is_some()));
             if let Some(own) =
                 row.and_then(Row::transfer).filter(|it| Some(it.run) == run.map(|it| it.number))
             {
                 return Ok(own);
             }
-            match why.map_or(figure, Err)? {
+            match figure? {
                 0 => Ok(Transfer::default()),
                 _ => Err(if run.is_some() { NoFigure::TooLate } else { NoFigure::NotSaved }),
             }
         };
-        let all = paying
-            .bills
-            .iter()
-            .zip(self.why_each_is_in_no_run(paying, facts))
-            .zip(self.figures(paying, facts));
-        let bills = Vec::from_iter(all.map(verdict));
+        let bills =
+            Vec::from_iter(paying.bills.iter().zip(self.figures_of_a_run(paying, facts)).map(verdict));
         let Some(run) = run else {
             let others = self.other_transfers.passing(&paying.other_transfers, facts.now.day);
             let why = bills.iter().filter_map(|it| it.err()).find(|it| it.holds_up_a_run());
@@ -185,40 +170,16 @@ impl Sheet {
         Ok(Transfers { run: Some(run), bills, others: others.iter().map(|it| it.place).collect() })
     }
 
-    /// Nobody looks at each line of a run's file. So it takes no bill that may be paid, disputed or in doubt.
-    fn why_each_is_in_no_run(&self, paying: &Paying, facts: &Facts) -> Vec<Option<NoFigure>> {
-        let have_left = HashSet::<_>::from_iter(&self.traces);
+    /// A bill that is not listed may have been paid while its supplier was no member.
+    fn figures_of_a_run(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
         let was_another = self.other_transfers.may_have_paid(facts.now.day);
-        let why = |&Bill { key, cents }: &Bill| {
-            let Some(row) = self.rows.get(&key) else {
-                let may_be_paid = cents.is_some_and(|it| was_another(&key, it, ""));
-                return (may_be_paid || self.bars(key) || have_left.contains(&Trace::of(&key)))
-                    .then_some(NoFigure::PaidBefore);
-            };
-            let may_be_paid = row.paid.is_some_and(|it| it.way == Way::ByHand)
-                || row.doubts.contains(&Doubt::WentThroughPay)
-                || matches!(row.closed, Some(Closed::Paid | Closed::Gone))
-                || row.has_risen();
-            let is_out_of_date = row.exported.is_some_and(|it| {
-                let file = self.exports.iter().find(|file| it.file == Some(file.id));
-                let last_word = row.dated.max(file.map(|file| file.date.day)).unwrap_or(row.seen);
-                last_word.0.saturating_add(OFFER_DAYS) < facts.now.day.0
-            });
-            match row.transfer() {
-                Some(transfer) => Some(NoFigure::InPaymentRun(transfer.run)),
-                None if self.may_lack_marks(&key) => Some(NoFigure::MissingMarks),
-                None if may_be_paid => Some(NoFigure::PaidBefore),
-                None if row.is_withdrawn => Some(NoFigure::Withdrawn),
-                None if row.is_collected => Some(NoFigure::Collected),
-                None => {
-                    (cents.is_none() && (is_out_of_date || !row.is_plain())).then_some(NoFigure::NeedsAmount)
-                }
+        let figure = |(Bill { key, cents }, figure): (&Bill, _)| match cents {
+            Some(cents) if !self.rows.contains_key(key) && was_another(key, *cents, "") => {
+                Err(NoFigure::PaidBefore)
             }
+            _ => figure,
         };
-        let beside_credits = self.bills_beside_taken_credits(paying, facts);
-        let why =
-            |bill: &Bill| why(bill).or(beside_credits.contains(&bill.key).then_some(NoFigure::CreditTaken));
-        paying.bills.iter().map(why).collect()
+        paying.bills.iter().zip(self.figures(paying, facts)).map(figure).collect()
     }
 
     /// For a file that the bank has not carried out. Its bills then wait for newer files, or for the next run.

@@ -226,7 +226,7 @@ pub struct Row {
     pub is_no_namesake: bool,
     /// Its amount is known to recur in its account.
     pub recurs: bool,
-    /// The amount and the date of issue of its e-invoice, once that file has gone.
+    /// The amount and the date of issue of its e-invoice or its paid row, once that has gone.
     pub last_billed: Option<(u64, Option<Day>)>,
 }
 
@@ -242,6 +242,8 @@ pub enum Closed {
         /// That was for all of it.
         is_whole: bool,
     },
+    /// A payment names it, and is not known to be for all that is left.
+    PartPaid,
 }
 
 /// A row of an export.
@@ -399,12 +401,14 @@ impl Row {
         self.seen = self.seen.max(facts.now.day);
     }
 
-    /// A file that goes tells less than a payment, and that less than a note.
+    /// A file that goes tells less than a part payment, that less than a whole one, and that less than a note.
     pub(super) fn close(&mut self, how: Closed, facts: &Facts) {
         self.note_going_out(facts);
         self.credited = None;
         self.closed = match (self.closed, how) {
-            (Some(_), Closed::Gone) | (Some(Closed::Credited { .. }), Closed::Paid) => self.closed,
+            (Some(_), Closed::Gone)
+            | (Some(Closed::Paid), Closed::PartPaid)
+            | (Some(Closed::Credited { .. }), Closed::Paid | Closed::PartPaid) => self.closed,
             _ => Some(how),
         };
     }
@@ -443,6 +447,11 @@ impl Sheet {
         let is_a_user = self.cash.as_ref().is_some_and(|cash| !cash.is_fund);
         let last_days = self.choices.days_before_paying.unwrap_or(0).saturating_add(DAYS_WITH_CASH);
         self.due_within_days.or(is_a_user.then_some(last_days))
+    }
+
+    /// Whether files were refused, or their invoices had no room. Then the rows are not all that the firm knows.
+    pub fn lacks_files(&self) -> bool {
+        self.refused.is_some() || (!self.knows_none() && self.rows.values().any(Row::waits_for_a_slot))
     }
 
     /// The last run that the firm or its ledger has said to be booked.

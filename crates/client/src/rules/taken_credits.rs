@@ -1,11 +1,15 @@
-//! The credits that payment runs have taken off their bills. No part of one is taken twice.
+//! Credits beside a payment. A run takes one off only if its request or an e-invoice says from which bill, and no part of
+//! one twice. Any other may be a payment or a setoff that is booked on account, so its supplier's bills wait.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use gridlock_book::Day;
+use gridlock_book::{Day, FirmTag, Side};
 use serde::{Deserialize, Serialize};
 
-use super::{Bill, DOUBT_DAYS, Facts, Key, Paying, Row, Sheet};
+use super::{Bill, DOUBT_DAYS, Facts, Key, NoFigure, Paying, Row, Sheet};
+
+/// The account that stands for all.
+const ANY_CREDIT: Key = Key { side: Side::Payable, partner: FirmTag(0), number: u64::MAX };
 
 /// A transfer that pays its bills less some credits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,7 +23,7 @@ pub struct NetTransfer {
 /// One credit in one payment run. It counts for [`DOUBT_DAYS`].
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TakenCredit {
-    /// By its own number.
+    /// By its own number, or its [account](Key::account) if there was no room for that.
     pub key: Key,
     /// That run, or 0 if it cannot be cancelled.
     pub run: u32,
@@ -67,7 +71,8 @@ impl Rests<'_> {
 
     /// Of a credit that no run has had, the ledger may know more than the book.
     fn allows(&self, (key, cents): &(Key, u64)) -> bool {
-        !self.rests.contains_key(key) || *cents <= self.left_of(key)
+        let may_be_forgotten = [key.account(), ANY_CREDIT].iter().any(|it| self.rests.contains_key(it));
+        !may_be_forgotten && (!self.rests.contains_key(key) || *cents <= self.left_of(key))
     }
 
     /// Takes up to `most` of these credits in turn.
@@ -113,8 +118,17 @@ impl Sheet {
         paying.net_transfers.iter().cloned().chain(paying.bills.iter().filter_map(implied)).collect()
     }
 
-    /// The bills of each transfer with a credit that another run, or an earlier transfer, has or may have taken.
-    pub(super) fn bills_beside_taken_credits(&self, paying: &Paying, facts: &Facts) -> HashSet<Key> {
+    /// Those of a transfer whose credit notes it lists.
+    pub(super) fn with_their_notes(&self, transfer: &NetTransfer) -> Vec<Key> {
+        let listed = HashSet::<_>::from_iter(transfer.credits.iter().map(|it| (it.0.number, it.1)));
+        let is_net =
+            |key: &Key| self.rows.get(key).and_then(Row::credit_note).is_some_and(|it| listed.contains(&it));
+        transfer.bills.iter().copied().filter(is_net).collect()
+    }
+
+    /// The bills of each transfer with a credit that another run, or an earlier transfer, has or may have taken. And
+    /// those of each account with a credit that no transfer takes.
+    pub(super) fn bills_beside_credits(&self, paying: &Paying, facts: &Facts) -> HashMap<Key, NoFigure> {
         let own_run = paying.request.and_then(|it| self.payment_run(it)).map(|it| it.number);
         let is_in_doubt = |(key, row): &(&Key, &Row)| {
             row.may_be_paid_net(key, facts) && row.transfer().is_none_or(|it| Some(it.run) != own_run)
@@ -133,44 +147,45 @@ impl Sheet {
             in_doubt.contains(&key.account())
                 || (unbooked.contains(&key.account()) && !self.credits.contains_key(key))
         };
-        let mut stopped = HashSet::from_iter(paying.bills.iter().filter(falls_short).map(|it| it.key));
+        let mut stopped = Vec::from_iter(paying.bills.iter().filter(falls_short).map(|it| it.key));
+        let mut named = HashSet::new();
         for NetTransfer { bills, credits } in self.net_transfers(paying, &rests, facts) {
+            named.extend(credits.iter().map(|it| it.0));
             if credits.iter().all(|it| rests.allows(it) && !may_be_taken(&it.0)) {
                 rests.take(credits, u64::MAX);
             } else {
                 stopped.extend(bills);
             }
         }
-        stopped
+        // One under a bill's own number is taken off that, and an e-invoice's note off the e-invoice.
+        let notes =
+            self.rows.iter().filter_map(|(key, row)| Some(Key { number: row.credit_note()?.0, ..*key }));
+        named.extend(notes);
+        let is_unallocated = |key: &&Key| {
+            let own = self.rows.get(key).filter(|row| row.is_in_files()).and_then(|row| row.line(key, facts));
+            !named.contains(key) && i128::from(rests.left_of(key)) > own.unwrap_or(0).max(0)
+        };
+        let unallocated =
+            HashSet::<_>::from_iter(self.credits.keys().filter(is_unallocated).map(|it| it.account()));
+        let beside = paying.bills.iter().filter(|it| unallocated.contains(&it.key.account()));
+        let stopped = stopped.into_iter().filter(|_| paying.request.is_some());
+        let beside = beside.map(|it| (it.key, NoFigure::UnallocatedCredit));
+        beside.chain(stopped.map(|key| (key, NoFigure::CreditTaken))).collect()
     }
 
-    /// For each account, the credits that no bill has as its own, and no earlier run may have taken. A guess lowers no
-    /// payment.
-    pub(super) fn credits_to_take_off(&self, facts: &Facts) -> HashMap<Key, u64> {
-        let rests = self.rests(None, facts.now.day);
-        let mut sums = HashMap::<Key, [u64; 2]>::new();
-        for (key, &cents) in self.credits.iter().filter(|it| self.is_a_plain_credit(it.0)) {
-            let [listed, left] = sums.entry(key.account()).or_default();
-            *listed = listed.saturating_add(cents);
-            *left = left.saturating_add(rests.left_of(key));
+    /// For a backup that is full: one entry stands for those of an account, and then for all. Says whether that saves any.
+    pub(super) fn merge_taken_credits(&mut self) -> bool {
+        let before = self.taken_credits.len();
+        let mut days = BTreeMap::from_iter(self.taken_credits.iter().map(|it| (it.key.account(), it.day)));
+        if days.len() == before && before > 1 {
+            days = days.into_values().max().map(|day| (ANY_CREDIT, day)).into_iter().collect();
+        } else if days.len() == before {
+            return false;
         }
-        for (key, row) in self.rows.iter().filter(|(_, row)| row.is_in_files()) {
-            // An amount that the firm gave may be net of any of them.
-            let was_given =
-                row.transfer().is_some() && row.paid.and_then(|it| it.figure?.open_cents).is_some();
-            // A list may have an e-invoice's own credit note too, under any number.
-            let taken = match row.transfer() {
-                _ if was_given || row.may_be_paid_net(key, facts) => u64::MAX,
-                Some(transfer) => transfer.credit_cents,
-                None => row.credit_note().map_or(0, |it| it.1),
-            };
-            sums.entry(key.account()).and_modify(|[listed, _]| *listed = listed.saturating_sub(taken));
-        }
-        sums.into_iter().map(|(account, [listed, left])| (account, listed.min(left))).collect()
-    }
-
-    fn is_a_plain_credit(&self, key: &Key) -> bool {
-        !self.guessed.contains(&key.account()) && !self.rows.get(key).is_some_and(Row::is_in_files)
+        let merged = days.into_iter().map(|(key, day)| TakenCredit { key, run: 0, day, rest_cents: 0 });
+        self.taken_credits = merged.collect();
+        self.taken_credits.sort_by_key(|it| it.day);
+        true
     }
 
     /// Call it once this run's bills have their transfers. A transfer takes no more than its bills have left.
@@ -188,16 +203,6 @@ impl Sheet {
                     .map(|it| it.cents + it.credit_cents)
                     .fold(0, u64::saturating_add),
             );
-        }
-        for Bill { key, .. } in &paying.bills {
-            let own = self.rows.get(key).and_then(Row::credit_note).map_or(0, |it| it.1);
-            let Some(cents) =
-                transfer(key).map(|it| it.credit_cents.saturating_sub(own)).filter(|&it| it > 0)
-            else {
-                continue;
-            };
-            let pool = self.credits.range(key.numbers()).filter(|it| self.is_a_plain_credit(it.0));
-            rests.take(Vec::from_iter(pool.map(|(key, _)| (*key, rests.left_of(key)))), cents);
         }
         let taken = rests.rests.into_iter().filter(|(key, rest)| before.get(key) != Some(rest));
         let taken = Vec::from_iter(taken.map(|(key, rest_cents)| TakenCredit { key, run, day, rest_cents }));

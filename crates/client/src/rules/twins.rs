@@ -1,6 +1,7 @@
 //! A debt may be billed again under a new number, with no word of the old one. So a new invoice is in
 //! [doubt](super::Doubt) if it has a *twin*: another with its partner, side and amount, whose cancellation nothing would
-//! show. One that comes a month after its twin raises no doubt, and nor does an amount that is known to recur.
+//! show. One that comes a month after its twin raises no doubt, and nor does an amount that is known to recur. Neither
+//! excuses one with the very date of a paid bill that has gone, or of one that only another kind of file has.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -21,6 +22,26 @@ const MOST_RECURRING: usize = 128;
 struct Alike {
     new: BTreeMap<Key, Option<Day>>,
     earlier: BTreeMap<Key, Option<Day>>,
+}
+
+/// Which files have an invoice.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Kind {
+    Row,
+    EInvoice,
+    Both,
+    Gone,
+}
+
+impl Kind {
+    fn of(row: &Row) -> Self {
+        match (row.exported.is_some(), row.einvoice.is_some_and(|it| it.is_in_files)) {
+            (true, false) => Self::Row,
+            (false, true) => Self::EInvoice,
+            (true, true) => Self::Both,
+            (false, false) => Self::Gone,
+        }
+    }
 }
 
 /// By account and amount.
@@ -62,6 +83,20 @@ impl Twins {
         for ((account, cents), Alike { new, earlier }) in self.0 {
             let mut twins = Vec::from_iter(earlier.iter().chain(&new).map(|(&key, &issued)| (key, issued)));
             twins.retain(|(key, _)| is_a_twin(sheet, key, facts));
+            let kind_of = |key: &Key| sheet.rows.get(key).map_or(Kind::Gone, Kind::of);
+            let others = HashSet::<_>::from_iter(twins.iter().map(|(key, issued)| (kind_of(key), *issued)));
+            let old = twins.iter().filter(|it| !new.contains_key(&it.0));
+            let old = HashSet::<_>::from_iter(old.map(|(key, issued)| (kind_of(key), *issued)));
+            // A ledger's row may lack the date.
+            let is_a_double = |&(key, &issued): &(&Key, &Option<Day>)| match kind_of(key) {
+                _ if issued.is_some() && old.contains(&(Kind::Gone, issued)) => true,
+                Kind::EInvoice => [issued, None].iter().any(|&it| others.contains(&(Kind::Row, it))),
+                Kind::Row => old.contains(&(Kind::EInvoice, issued)),
+                _ => false,
+            };
+            let doubles = Vec::from_iter(new.iter().filter(is_a_double).map(|it| *it.0));
+            doubles.iter().for_each(|&key| sheet.row(key).doubt(Doubt::BilledAnew));
+            twins.retain(|(key, _)| doubles.binary_search(key).is_err());
             if twins.iter().all(|(key, _)| new.contains_key(key)) {
                 continue;
             }
@@ -113,11 +148,12 @@ fn amount_in(account: Key, cents: u64) -> Trace {
     Trace::of(&Key { number: cents << 1, ..account })
 }
 
-/// A number that has left the ledger is none, since its setoffs bound its account until the firm says that they are booked.
+/// A number that has left the ledger is none unless it went through `pay`, since its setoffs bound its account until the
+/// firm says that they are booked.
 fn is_a_twin(sheet: &Sheet, key: &Key, facts: &Facts) -> bool {
     let stands = |row: &Row| {
         let has_an_einvoice = row.einvoice.is_some_and(|it| !it.was_exported || row.closed.is_none());
-        (row.exported.is_some_and(|it| it.cents > 0) || has_an_einvoice)
+        (row.exported.is_some_and(|it| it.cents > 0) || has_an_einvoice || row.paid.is_some())
             && row.closed != Some(Closed::Credited { is_whole: true })
     };
     let unconfirmed = facts.setoffs_after(sheet.said_booked(), key);

@@ -20,6 +20,7 @@ import { steadily } from "./pointer.js";
  * @property {string | null} why_no_part
  * @property {string | null} why
  * @property {string | null} payment
+ * @property {number | null} payment_run
  * @property {"removal" | "change" | null} unsaved
  * @property {[run: number, amount: string | null][]} setoffs
  * @property {boolean} may_pay
@@ -107,9 +108,10 @@ export function bookLists({ queue, withdrawAll }) {
   const confirmRow = (row) => (row.asks_amount
     ? askAmount({
       title: `What is open on ${row.number} with ${row.name || row.counterparty}?`,
-      hint: `Setoffs have left ${row.amount} of it. Take off all that was paid or credited. What you give can then be set off.`,
+      hint: `${row.payment_run === null ? "" : `Payment run ${row.payment_run} pays it. If the bank has not carried that out, cancel that run instead. `
+      }At most ${row.amount} of it can be open. Take off all that was paid or credited. What you give can then be paid or set off.`,
       action: "Confirm as open",
-    }, (open) => queue("confirm", [row, open]))
+    }, (open) => (fill($("run-outcome")), queue("confirm", [row, open])))
     : queue("confirm", [row, null]));
   /** @param {Row} row */
   const day = (row) => row.may_withdraw && payDay(row, queue);

@@ -1,0 +1,267 @@
+//! Offers, `pay` and payment runs go by one verdict. A run pays only what it can explain, and names all else that is due.
+
+use serde_json::Value;
+
+use crate::banks::write_payment;
+use crate::desk::{Desk, short_memory};
+use crate::doubts::questions;
+use crate::payment_runs::{BY_PROPOSAL, document, due_by, issue, left_out, lines, propose};
+
+/// What a run by the day pays, and what it leaves out.
+fn run_by(a: &Desk, days: i32) -> [String; 2] {
+    let report = a.attempt(&due_by(a, days)).remove(0);
+    [if report["file"].is_null() { String::new() } else { lines(a) }, left_out(&report)]
+}
+
+/// The euros that `pay` gives for one bill of B's, or its code.
+fn figure(a: &Desk, words: &str) -> Value {
+    let bill = a.attempt(&format!("pay --counterparty B --number {words}")).remove(0)["bills"][0].take();
+    bill["pay_cents"].as_u64().map_or(bill["code"].clone(), |cents| (cents / 100).into())
+}
+
+/// What is left out of a proposal to pay so much of one bill.
+fn proposing(a: &Desk, number: &str, euros: &str) -> String {
+    a.run("contact Bravo B");
+    propose(a, "M", &[("Bravo", euros, &document("CINV", number, "RmtdAmt", euros))]);
+    let report = a.attempt(BY_PROPOSAL).remove(0);
+    assert_eq!(report["error"]["code"], "nothing_to_pay");
+    left_out(&report)
+}
+
+#[test]
+fn a_bill_with_a_pay_day_is_in_no_run() {
+    let a = Desk::new();
+    a.send("7001=1000 7002=250");
+    a.pay_in(10, "7001");
+    assert_eq!(run_by(&a, 14), ["7002=250", "7001:pay_day"]);
+}
+
+#[test]
+fn nor_is_one_whose_einvoice_is_only_named_at_the_run_and_says_direct_debit() {
+    let a = Desk::new();
+    a.send("7001=1000 7002=250");
+    issue(&a, "7001=1000", 3, "<PaymentMeansCode>59</PaymentMeansCode>");
+    let report = a.run(&format!("{} inbox", due_by(&a, 7)));
+    assert_eq!([lines(&a), left_out(&report)], ["7002=250", "7001:direct_debit"]);
+    assert_eq!(figure(&a, "7001"), "direct_debit");
+    assert_eq!(figure(&a, "7001 --open 1000"), 1000);
+}
+
+#[test]
+fn a_bill_that_a_bank_statement_has_paid_gets_no_figure_although_a_later_export_lists_it() {
+    let a = Desk::new();
+    a.export("open.csv", "7001=1000");
+    write_payment(&a, "bank.xml", 1000, "Invoice 7001");
+    a.run("send open.csv bank.xml");
+    a.export("open.csv", "7001=1000 7003=80");
+    a.run("send open.csv bank.xml");
+    assert_eq!(proposing(&a, "7001", "1000.00"), "7001:needs_amount");
+    assert_eq!(figure(&a, "7001 --open 1000"), "needs_amount");
+}
+
+#[test]
+fn no_figure_is_above_what_the_files_leave() {
+    let a = Desk::new();
+    a.send("7001=1000");
+    a.send("7001=400");
+    a.export("to-pay.csv", "7001=1000");
+    assert_eq!(left_out(&a.attempt("pay to-pay.csv --out run.csv")[0]), "7001:above_files");
+    assert_eq!(figure(&a, "7001 --open 4000"), "above_files");
+    assert_eq!(figure(&a, "7001 --open 400"), 400);
+}
+
+#[test]
+fn a_part_that_setoffs_cover_ends_no_bill() {
+    let a = Desk::new().with_a_sale();
+    a.send("7001=1000");
+    a.night("7001=300");
+    assert_eq!(proposing(&a, "7001", "250.00"), "7001:part_set_off");
+    assert_eq!(run_by(&a, 0), ["7001=700", ""]);
+}
+
+#[test]
+fn an_einvoice_that_is_first_found_overdue_is_paid_only_once_it_is_confirmed() {
+    for days in [-10, -286] {
+        let a = Desk::new();
+        issue(&a, &format!("6001=1000@{}", a.date(days - 14)), days, "");
+        issue(&a, "7002=250", 60, "");
+        a.watch("inbox");
+        assert_eq!(run_by(&a, 0), ["", "6001:needs_amount"]);
+        a.run("confirm --counterparty B --number 6001");
+        assert_eq!(run_by(&a, 1), ["6001=1000", ""]);
+    }
+}
+
+#[test]
+fn one_with_long_terms_needs_no_answer() {
+    let a = Desk::new();
+    issue(&a, "7002=250", 60, "");
+    for _ in 0..3 {
+        a.watch("inbox");
+        a.quiet_nights(20);
+    }
+    assert_eq!(run_by(&a, 0), ["7002=250", ""]);
+}
+
+#[test]
+fn after_a_new_key_a_bill_of_a_payment_run_gets_no_figure() {
+    let a = Desk::new();
+    a.send("7001=1000");
+    a.run(&due_by(&a, 0));
+    a.replace_key();
+    a.run("recover");
+    a.send("7001=1000");
+    for words in ["7001", "7001 --open 1000 --booked-through 0"] {
+        assert!(figure(&a, words).is_string(), "{words}");
+    }
+}
+
+#[test]
+fn a_booked_setoff_within_a_sum_is_not_taken_off_again() {
+    let a = Desk::with(short_memory()).with_a_sale();
+    a.send("7001=1000");
+    let laptop = a.recovered("laptop");
+    a.night("7001=300");
+    a.quiet_nights(3);
+    assert_eq!(figure(&laptop, "7001 --open 700 --booked-through 1"), "missing_statement");
+    assert_eq!(figure(&laptop, "7001 --open 700 --booked-through 4"), 700);
+}
+
+#[test]
+fn a_number_that_is_used_again_is_named() {
+    for euros in [640, 10] {
+        let a = Desk::new();
+        a.send("77=10");
+        a.run(&due_by(&a, 0));
+        a.send(&format!("78=11@{}", a.date(90)));
+        a.send(&format!("77={euros} 78=11@{}", a.date(90)));
+        assert_eq!(run_by(&a, 1), ["", "77:in_payment_run"]);
+    }
+}
+
+#[test]
+fn a_bill_of_a_payment_run_is_confirmed_only_with_its_amount() {
+    let a = Desk::new();
+    a.send("77=10");
+    a.run(&due_by(&a, 0));
+    assert_eq!(a.error_of("confirm --counterparty B --number 77"), "say_what_is_open");
+}
+
+#[test]
+fn a_row_and_an_einvoice_that_may_be_one_debt_are_paid_once() {
+    let a = Desk::new();
+    a.export("open.csv", &format!("9001=333@{}", a.date(0)));
+    a.issue("RE-9001=333");
+    a.run("send open.csv inbox");
+    assert_eq!(run_by(&a, 0), ["9001=333", "RE-9001:needs_amount"]);
+}
+
+#[test]
+fn a_paid_bill_that_returns_under_another_number_waits_even_if_its_amount_recurs() {
+    let a = Desk::new();
+    let days = [-14, -7, 0].map(|it| a.date(it));
+    a.send(&format!("1=70@{}", days[0]));
+    a.send(&format!("1=70@{} 2=70@{} 3=70@{}", days[0], days[1], days[2]));
+    assert_eq!(run_by(&a, 0), ["1=70 2=70 3=70", ""]);
+    a.send(&format!("C/9=5@{}", a.date(9)));
+    a.send(&format!("3A=70@{} C/9=5@{}", days[2], a.date(9)));
+    assert_eq!(run_by(&a, 1), ["", "3A:needs_amount"]);
+}
+
+#[test]
+fn an_export_that_is_refused_stops_every_payment_until_one_is_taken() {
+    let a = Desk::new();
+    a.send("7001=1000 7002=250");
+    a.export("open.csv", "7002=250");
+    let ahead = std::time::SystemTime::from(gridlock_client::Host::now(&a.cooperative))
+        + std::time::Duration::from_secs(600);
+    std::fs::File::options().write(true).open(a.path("open.csv")).unwrap().set_modified(ahead).unwrap();
+    assert_eq!(a.error_of("send open.csv"), "old_files");
+    assert_eq!(a.another("laptop").error_of(&due_by(&a, 0)), "old_files");
+    assert_eq!(figure(&a, "7001"), "old_files");
+    a.send("7002=250");
+    assert_eq!(run_by(&a, 0), ["7002=250", ""]);
+}
+
+#[test]
+fn so_do_files_that_are_not_sent_yet() {
+    let a = Desk::new();
+    a.issue("1=100 2=50");
+    a.watch("inbox");
+    a.discard("1");
+    assert_eq!([figure(&a, "1"), a.offer().into()], ["old_files", "2=50"]);
+    a.export("to-pay.csv", "2=50");
+    assert_eq!(a.error_of("pay to-pay.csv --out run.csv"), "old_files");
+}
+
+#[test]
+fn and_bills_for_which_a_cut_quota_has_no_room() {
+    let a = Desk::new();
+    a.cooperative.set_quota("A", 400);
+    a.send(&String::from_iter((1..150).map(|it| format!("{it}={it} "))));
+    a.cooperative.set_quota("A", 100);
+    a.attempt("send");
+    assert_eq!(a.error_of(&due_by(&a, 0)), "old_files");
+    assert_eq!(a.run("status")["is_saved"], false);
+}
+
+#[test]
+fn a_part_payment_makes_its_bill_wait_for_what_is_open() {
+    for text in ["Invoice 8770", "On account"] {
+        let a = Desk::new();
+        a.issue("8770=1000");
+        a.run("send inbox");
+        write_payment(&a, "inbox/bank.xml", 400, text);
+        assert!(a.text("send inbox").contains("--number 8770 --side payable --open AMOUNT"), "{text}");
+        assert_eq!(questions(&a), "8770:partly_settled");
+        assert_eq!(a.error_of("confirm --counterparty B --number 8770"), "say_what_is_open");
+        for answer in ["confirm --all", "withdraw --undo --counterparty B --number 8770", "send inbox"] {
+            a.attempt(answer);
+        }
+        assert_eq!(
+            (run_by(&a, 0), a.offered("8770")),
+            (["".into(), "8770:needs_amount".into()], 0),
+            "{text}"
+        );
+        a.confirm_open("8770", 600);
+        assert_eq!(run_by(&a, 1), ["8770=600", ""]);
+    }
+}
+
+#[test]
+fn a_payment_of_all_that_is_left_needs_no_answer() {
+    let a = Desk::new().with_a_sale();
+    a.issue("8770=1000 8771=500");
+    a.run("send inbox");
+    a.night("8770=300");
+    a.credit("G1=100", Some("8771"));
+    a.run("send inbox");
+    assert_eq!(questions(&a), "8771:partly_settled");
+    assert_eq!(run_by(&a, 0), ["8770=700 8771=400", ""]);
+    write_payment(&a, "inbox/bank.xml", 1100, "8770, 8771");
+    a.run("send inbox");
+    assert_eq!((questions(&a), run_by(&a, 1)), Default::default());
+}
+
+#[test]
+fn a_part_credited_sale_is_still_owed() {
+    let a = Desk::new();
+    a.issue(">41=1000");
+    a.run("send inbox");
+    a.credit(">G1=100", Some("41"));
+    let sent = a.run("send inbox");
+    assert_eq!(questions(&a), "41:partly_settled");
+    assert!(sent["owed"]["receivables"]["amount_cents"].as_u64() >= Some(90_000));
+}
+
+#[test]
+fn an_einvoice_that_is_confirmed_at_nothing_counts_as_paid_and_can_be_put_back() {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.confirm_open("41", 0);
+    assert_eq!(a.run("send inbox")["held_back"][0]["code"], "closed");
+    assert_eq!((a.offer(), run_by(&a, 0)), Default::default());
+    a.confirm_open("41", 1000);
+    assert_eq!(a.offer(), "41=1000");
+}
