@@ -113,3 +113,16 @@ scene("the database of release 3c86571f opens, with its statement, marks and que
   assert.equal(await page.$eval('[aria-label="Pay day of 42"]', (field) => field.value), "2027-01-11");
   await page.seeInWindow("Your last changes were not saved");
 });
+
+scene("the database of release 63808975 opens, with its statement, marks and queue", async () => {
+  const page = await openStored("63808975-browser");
+  await page.see(`${BAKERY} ·`);
+  await page.see("EUR 700.00 set off", SLOW);
+  await page.row(41, "was withdrawn");
+  await page.row(43, "Run 1 has set off 700.00");
+  await page.row(44, "300.00");
+  await page.row(7, "Not saved yet");
+  await page.row(7, "4,300.00");
+  assert.equal(await page.$eval('[aria-label="Pay day of 42"]', (field) => field.value), "2027-01-11");
+  await page.seeInWindow("Your last changes were not saved");
+});

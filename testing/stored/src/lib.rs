@@ -14,6 +14,8 @@ pub enum Release {
     Aeb6ae80,
     /// The third, 3c86571f. It has `firms/laptop` and `firms/grocer` too.
     R3c86571f,
+    /// The fourth, 63808975. It also has payment runs, an office, a fund, a backup and [restored](Moment::Restored) servers.
+    R63808975,
 }
 
 impl Release {
@@ -23,6 +25,7 @@ impl Release {
             Self::F74d5809 => 1,
             Self::Aeb6ae80 => 2,
             Self::R3c86571f => 3,
+            Self::R63808975 => 4,
         }
     }
 
@@ -31,11 +34,12 @@ impl Release {
             Self::F74d5809 => include_bytes!("../releases/f74d5809.tar.zst"),
             Self::Aeb6ae80 => include_bytes!("../releases/aeb6ae80.tar.zst"),
             Self::R3c86571f => include_bytes!("../releases/3c86571f.tar.zst"),
+            Self::R63808975 => include_bytes!("../releases/63808975.tar.zst"),
         }
     }
 }
 
-/// The moment at which all seven servers were killed. The firms' files are the same for all three.
+/// The moment at which all seven servers were killed. The firms' files are the same for all.
 #[derive(Clone, Copy, Debug)]
 pub enum Moment {
     /// Run 3 is open.
@@ -44,6 +48,8 @@ pub enum Moment {
     HalfComputed,
     /// The log has fixed its result, which is not published yet.
     ResultFixed,
+    /// In another history, the backup of run 2 has been restored. Only from 63808975 on.
+    Restored,
 }
 
 impl Moment {
@@ -52,6 +58,7 @@ impl Moment {
             Self::BetweenRuns => "between-runs",
             Self::HalfComputed => "half-computed",
             Self::ResultFixed => "result-fixed",
+            Self::Restored => "restored",
         }
     }
 }

@@ -84,8 +84,7 @@ impl Old {
     fn export_afresh(&self, firm: &str) -> Value {
         let file = format!("files/{firm}.csv");
         // Since 3c86571f a book remembers its exports' contents, and equal ones renew nothing.
-        let new_row =
-            if self.release == Release::R3c86571f { "receivable,DE877777777,X-1,1.00\n" } else { "" };
+        let new_row = if self.release.circuit() >= 3 { "receivable,DE877777777,X-1,1.00\n" } else { "" };
         fs::write(self.dir.path().join(&file), read(self.dir.path(), &file) + new_row).unwrap();
         self.firm(firm, &format!("send {file} --booked-through 0"))
     }
@@ -115,6 +114,8 @@ fn old_statements_receipts_and_notices_are_read_offline(release: Release) {
         // It was the notice's giver who checked it then, and only the other firm can confirm its numbers.
         if let Some(are_confirmed) = then.get_mut("numbers_confirmed") {
             *are_confirmed = true.into();
+            let line = &mut then["invoices"][0];
+            line["number"] = line.get("given_number").unwrap_or(&line["number"]).clone();
         }
         assert!(says_all_of(&now, &then), "{name} was {then:#}, and is {now:#}");
     };
@@ -218,6 +219,11 @@ macro_rules! for_each_release {
             fn r3c86571f() {
                 super::$test(super::Release::R3c86571f);
             }
+
+            #[test]
+            fn r63808975() {
+                super::$test(super::Release::R63808975);
+            }
         }
     )*};
 }
@@ -239,6 +245,11 @@ fn a_withdrawal_that_3c86571f_left_in_a_queue_is_saved() {
     a_withdrawal_that_was_left_in_a_queue_is_saved(Release::R3c86571f);
 }
 
+#[test]
+fn a_withdrawal_that_63808975_left_in_a_queue_is_saved() {
+    a_withdrawal_that_was_left_in_a_queue_is_saved(Release::R63808975);
+}
+
 fn a_withdrawal_that_was_left_in_a_queue_is_saved(release: Release) {
     let old = Old::start(release, Moment::BetweenRuns);
     old.firm("laptop", "renew-charter coop/charter.toml");
@@ -254,10 +265,19 @@ fn a_withdrawal_that_was_left_in_a_queue_is_saved(release: Release) {
     assert_eq!(old.setoffs("hotel", 3), json!([]));
 }
 
-/// Its e-invoices are long past their dates, so they all wait. Its later export is in its queue.
 #[test]
 fn what_3c86571f_kept_out_stays_out_until_it_is_confirmed() {
-    let old = Old::start(Release::R3c86571f, Moment::BetweenRuns);
+    what_was_kept_out_stays_out_until_it_is_confirmed(Release::R3c86571f);
+}
+
+#[test]
+fn what_63808975_kept_out_stays_out_until_it_is_confirmed() {
+    what_was_kept_out_stays_out_until_it_is_confirmed(Release::R63808975);
+}
+
+/// The grocer's e-invoices are long past their dates, so they all wait. Its later export is in its queue.
+fn what_was_kept_out_stays_out_until_it_is_confirmed(release: Release) {
+    let old = Old::start(release, Moment::BetweenRuns);
     old.firm("grocer", "renew-charter coop/charter.toml");
     let lines = || {
         let view =
@@ -282,6 +302,75 @@ fn what_3c86571f_kept_out_stays_out_until_it_is_confirmed() {
     old.firm("grocer", "confirm --all");
     let after = lines();
     assert_eq!(["P-7001", "P-7002", "G-2"].map(|it| after[it][1].as_u64().unwrap()), [0, 20_000, 80_000]);
+}
+
+#[test]
+fn no_bill_that_63808975_has_paid_is_paid_again() {
+    let old = Old::start(Release::R63808975, Moment::BetweenRuns);
+    let cafe = |line: &str| old.workdir().run(&format!("firm --dir office/cafe {line}")).unwrap();
+    cafe("renew-charter coop/charter.toml");
+    cafe("send office/cafe/inbox");
+    cafe("confirm --all");
+    let run = cafe("pay --due-by 2099-01-01 --out run.xml");
+    let paid = run["bills"].as_array().unwrap().iter().map(|it| json!([it["number"], it["pay_cents"]]));
+    assert_eq!(
+        (&run["payment_run"], Value::from_iter(paid)),
+        (&json!(4), json!([["C-1005", 55_000]])),
+        "{run:#}"
+    );
+    let file = read(old.dir.path(), "run.xml");
+    assert!(file.contains("DE02120300000000202051") && file.contains("DE89370400440532013000"), "{file}");
+}
+
+#[test]
+fn a_deposit_and_a_fund_of_63808975_keep_their_figures() {
+    let old = Old::start(Release::R63808975, Moment::BetweenRuns);
+    for firm in ["saver", "fund"] {
+        old.firm(firm, "renew-charter coop/charter.toml");
+    }
+    assert!(says_all_of(&old.firm("saver", "cash"), &old.said("saver-cash")));
+    let balances = read(old.dir.path(), "files/balances.csv");
+    old.firm(
+        "fund",
+        "fund files/accounts.csv --posted-through 2 --postings postings.csv --balances balances.csv",
+    );
+    assert_eq!(read(old.dir.path(), "balances.csv"), balances);
+}
+
+/// The mill has not heard of the restore yet, and `restored-hotel` has.
+#[test]
+fn servers_that_63808975_restored_hand_out_statements_and_clear_a_night() {
+    let old = Old::start(Release::R63808975, Moment::Restored);
+    old.firm("restored-hotel", "renew-charter coop/charter.toml");
+    assert_eq!(old.setoffs("packer", 1), json!([["B-2", 2000, 2000], ["P-2026-119", 64_790, 2000]]));
+    let hotel = "DE833333333";
+    for (firm, partner, [one, other]) in
+        [("mill", hotel, ["payable", "receivable"]), ("restored-hotel", MILL, ["receivable", "payable"])]
+    {
+        let list = format!(
+            "side,counterparty,number,amount\n{one},{partner},N-1,90.00\n{other},{partner},N-2,70.00\n"
+        );
+        fs::write(old.dir.path().join("new.csv"), list).unwrap();
+        old.firm(firm, "send new.csv --booked-through 2");
+        old.firm(firm, "confirm --all");
+    }
+    let run = old.firm("mill", "status")["cooperative"]["open_run"].as_u64().unwrap();
+    assert_eq!(old.workdir().clear("firms/mill", run)["setoff_cents"], 7000);
+}
+
+#[test]
+fn a_backup_of_63808975_is_restored() {
+    let old = Old::unpack(Release::R63808975, Moment::BetweenRuns);
+    let restore = |server: usize, rest: &str| {
+        let line = format!("server restore --dir coop/server-{server} --proposal restore.json {rest}");
+        old.workdir().run(line.trim()).unwrap()
+    };
+    (1..=5).for_each(|server| drop(restore(server, "--from backup --sign")));
+    (1..=SERVERS).for_each(|server| drop(restore(server, "")));
+    old.servers.0.start_all().unwrap();
+    old.until_all_serve();
+    old.firm("packer", "renew-charter coop/charter.toml");
+    assert_eq!(old.setoffs("packer", 1), json!([["B-2", 2000, 2000], ["P-2026-119", 64_790, 2000]]));
 }
 
 #[test]
