@@ -55,7 +55,7 @@ Which result counts is for the operators to say.
 
 ## What remains
 
-- While the alarm stands, nothing is withdrawn, and the restored book can be set off. Operators should abandon runs until firms have sent again.
+- The alarm [ends the restored book](../bugs/a-book-that-came-back-stood-during-the-alarm.md). Until a firm's program has called, that can be set off. Operators should abandon runs until firms have sent again.
 - Under a charter before version 4, or once the run is beyond retention, a second result is noticed only if the firm looks while the servers are behind, or has lost a book too.
 - If another of the firm's computers knew of no lost book, and sends until it has passed their sequence numbers, this one is told only that the newest book is from elsewhere. Books do not name their predecessors.
 - Copies from before an amendment, an enrolment or a new key give `servers_unreachable`, `not_enrolled` or `wrong_key`. Nothing is called saved, but the cause is not named.

@@ -38,6 +38,7 @@ impl Session {
             }
             before = (run, if is_a_sum { before.1 } else { Some(date) });
         }
+        missing.extend(self.gaps_between(first, last)?);
         missing.extend(self.unreadable()?.map(|it| format!("Take care: {it}.")));
         missing
             .extend(firm.incomplete_through()?.map(|run| format!("Setoffs up to run {run} may be missing.")));
@@ -49,5 +50,22 @@ impl Session {
         }
         let name = first.strftime("%Y-%m").to_string();
         Ok(Month::new(name, self.currency().to_owned(), statements, missing))
+    }
+
+    /// A lost run is no earlier than the last statement before it, and no later than the restoration.
+    fn gaps_between(&self, first: Date, last: Date) -> Result<Vec<String>> {
+        let (firm, mut missing) = (&self.firm, Vec::new());
+        for gap in firm.charter().gaps() {
+            let known = firm.runs()?.into_iter().rfind(|&run| run <= gap.after);
+            let known = known.map(|run| firm.publication(run)).transpose()?.filter(|it| it.run <= gap.after);
+            let until = date_of(firm.moment(gap.before.minute()).day);
+            if first <= until && known.is_none_or(|it| it.date(firm.charter()) <= last) {
+                missing.push(format!(
+                    "The cooperative was restored from a backup of run {}. Later runs up to {until} may be missing.",
+                    gap.after
+                ));
+            }
+        }
+        Ok(missing)
     }
 }

@@ -29,10 +29,16 @@ pub enum Error {
     Unbalanced(RunId),
     /// See [`Firm::restored`](crate::Firm::restored).
     #[error(
-        "{0}. Nothing is sent or fetched until a person has read this: choose \"I have read this\" on the page, or run \
+        "{0}. Nothing more is offered or fetched until a person has read this: choose \"I have read this\" on the page, or run \
          the command `accept-restore`"
     )]
     Restored(Restore),
+    /// A confirmation would have answered for [news](crate::News::Restoration) that the firm has not been shown.
+    #[error(
+        "nothing was confirmed, since the operators have restored the cooperative from a backup. First read what that asks \
+         of you: run the command `send`, or choose \"I have read this\" on the page"
+    )]
+    UnreadRestoration,
     /// The servers could not tell two invoices apart.
     #[error("invoice {number} with {counterparty} is listed twice")]
     Duplicate {
@@ -104,6 +110,12 @@ pub enum Error {
     /// It lacks amendments that the firm knows.
     #[error("that copy of the charter is older than the one that you have")]
     OlderCharter,
+    /// The operators have restored the cooperative from a charter that lacked an amendment which the firm knows.
+    #[error(
+        "the servers' charter has gone another way than yours. Ask the operators why, get a fresh copy from them, and \
+         take it with the command `renew-charter`"
+    )]
+    ForkedCharter,
     /// Another program is changing the firm's directory.
     #[error("another program is using {}: wait until it is done", .0.display())]
     InUse(PathBuf),
@@ -123,6 +135,7 @@ impl Error {
             Self::NoQuorum(_) => "servers_unreachable",
             Self::Invalid(_) | Self::Unbalanced(_) => "verification_failed",
             Self::Restored(_) => "servers_restored",
+            Self::UnreadRestoration => "restoration",
             Self::Book(_) | Self::Duplicate { .. } | Self::Backup => "bad_book",
             Self::Rejected(rejection) => rejection.code(),
             Self::NoStatement(_) => "no_statement",
@@ -131,7 +144,9 @@ impl Error {
             Self::LaterBook | Self::LaterCharter => "upgrade_needed",
             Self::FalseEscrow => "unreadable_book",
             Self::File { .. } => "file",
-            Self::Charter { .. } | Self::OtherCharter | Self::OlderCharter => "bad_charter",
+            Self::Charter { .. } | Self::OtherCharter | Self::OlderCharter | Self::ForkedCharter => {
+                "bad_charter"
+            }
             Self::CharterTooOld => "charter_too_old",
             Self::InUse(_) => "in_use",
         }

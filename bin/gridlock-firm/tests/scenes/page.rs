@@ -335,13 +335,14 @@ fn the_bar_tells_of_a_restore_until_that_is_read() {
     let page = Page::of(&a);
     assert_eq!(page.get("overview")["statements"][0]["setoff"], "4.00");
     a.cooperative.restore(&backup);
+    a.close();
     page.get("overview");
     let mut shown = page.get("overview");
     assert_eq!((&shown["book"], &shown["is_restored"]), (&Value::Null, &json!(true)));
     assert!(shown["news"][0]["message"].as_str().unwrap().contains("old copies"));
 
     page.call("POST", "read", "", shown["news"][0]["news"].take());
-    a.night("1=10 >2=10");
+    a.publish("1=10 >2=10");
     let shown = page.get("overview");
     assert_eq!((&shown["statements"][0]["setoff"], &shown["is_unsaved"]), (&json!("10.00"), &json!(true)));
     assert!(shown["news"][0]["message"].as_str().unwrap().contains("computed again"));

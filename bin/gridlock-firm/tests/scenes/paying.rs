@@ -548,13 +548,13 @@ fn servers_that_were_put_back_give_no_figure_until_the_bill_is_out_again() {
     let backup = a.cooperative.back_up();
     assert_eq!(pay(&a, "1"), 600);
     a.cooperative.restore(&backup);
+    a.night("1=100");
     assert_eq!(a.error_of("pay --counterparty B --number 1"), "servers_restored");
     let firm = Firm::open_on(a.cooperative.host(), &a.folder()).unwrap();
     let bill = BillToPay { counterparty: "B".into(), number: "1".into(), amount_cents: None };
     let left = firm.left_to_pay(&BillToPay::paying(&[bill], None), None).unwrap();
     assert_eq!(left[0].pay_cents, Err(NoFigure::NotSaved));
 
-    a.night("1=100");
     a.run("accept-restore");
     assert_eq!((pay(&a, "1 --open 1000 --booked-through 0"), a.offered("1")), (json!(500), 0));
 }

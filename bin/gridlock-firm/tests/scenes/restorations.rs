@@ -1,7 +1,8 @@
 //! The operators restore the cooperative from a backup, which lacks later books and runs.
 
+use gridlock_client::rules::Which;
 use gridlock_in_process::Backup;
-use gridlock_protocol::Limits;
+use gridlock_protocol::{Limits, RunId};
 use serde_json::{Value, json};
 
 use crate::desk::{Desk, held_back};
@@ -13,6 +14,12 @@ fn backed_up() -> (Desk, Backup) {
     a.night("1=1 >3=1");
     let backup = a.cooperative.back_up();
     (a, backup)
+}
+
+/// The guide's first and fourth step.
+fn answer(desk: &Desk) {
+    desk.run("send");
+    desk.run("confirm --all");
 }
 
 fn tells_of_it(events: &[Value]) -> bool {
@@ -70,7 +77,7 @@ fn a_setoff_from_before_the_gap_is_still_recent() {
     a.night("1=4 >3=4");
     a.run("status");
     a.cooperative.restore_from(&backup);
-    a.run("confirm --all");
+    answer(&a);
     a.quiet_nights(3);
     a.try_to_send("1=8 2=10 >3=5", "--booked-through 2 --as-stated");
     assert_eq!(a.offered("1"), 5);
@@ -82,12 +89,12 @@ fn a_second_restore_from_the_same_backup_keeps_both_lost_runs() {
     let mut runs = vec![1];
     for _ in 0..2 {
         runs.push(a.cooperative.restore_from(&backup).0);
-        a.run("confirm --all");
+        answer(&a);
         a.night("1=2 >3=2");
         a.run("status");
     }
     a.cooperative.restore_from(&backup);
-    a.run("confirm --all");
+    answer(&a);
     assert!(runs.is_sorted_by(|earlier, later| earlier < later));
     assert_eq!((a.offer(), a.run("status")["statements"].take()), ("1=5 2=10 >3=5".into(), json!(runs)));
 }
@@ -140,7 +147,7 @@ fn the_answer_to_a_restore_is_no_word_on_what_is_booked() {
     let backup = a.cooperative.back_up();
     a.watch_export("1=5 >3=10");
     a.cooperative.restore_from(&backup);
-    a.run("confirm --all");
+    answer(&a);
     assert_eq!(a.offer(), ">3=8");
 }
 
@@ -180,7 +187,7 @@ fn a_lost_setoff_that_only_one_partner_knows_is_not_made_again_and_the_other_get
         a.run("status");
 
         a.cooperative.restore_from(&backup);
-        [&a, &b].iter().for_each(|desk| _ = desk.run("confirm --all"));
+        [&a, &b].into_iter().for_each(answer);
         assert_eq!(a.cooperative.night(u64::MAX), 0);
 
         a.run("notice --counterparty B --run 2 --out notice.txt");
@@ -223,4 +230,118 @@ fn an_invoice_that_is_wholly_set_off_waits_for_nothing() {
     assert_eq!(held_back(&a.run("send")), ["2"]);
     assert!(held_back(&a.run("confirm --all")).is_empty());
     assert_eq!(a.run("pay --counterparty B --number 1")["pay_cents"], 0);
+}
+
+#[test]
+fn nothing_answers_for_a_restore_before_the_firm_has_been_told_of_it() {
+    let (a, backup) = backed_up();
+    a.cooperative.restore_from(&backup);
+    for line in ["confirm --all", "confirm --all", "confirm --counterparty B --number 2"] {
+        assert_eq!(a.error_of(line), "restoration");
+    }
+    assert_eq!(held_back(&a.run("send")), ["1", "2", "3"]);
+}
+
+#[test]
+fn nor_does_a_confirmation_that_was_left_in_the_queue() {
+    let (a, backup) = backed_up();
+    let firm = gridlock_client::Firm::open(&a.folder()).unwrap();
+    firm.enqueue(firm.view(None).unwrap().confirm(&Which::All, None).unwrap().0).unwrap();
+    a.cooperative.restore_from(&backup);
+    assert_eq!(a.error_of("send"), "restoration");
+    a.run("send");
+    a.send_booked(1, "1=9 2=10 >3=9 4=5");
+    assert_eq!(a.offer(), "");
+}
+
+/// With one book of the laptop's the office's number is the higher, with two they are equal, and then the laptop's is.
+#[test]
+fn a_lost_payment_run_stays_in_force_however_many_books_another_computer_has_sent() {
+    for books in 1..=4 {
+        let (laptop, backup) = backed_up();
+        let office = laptop.recovered("office-2");
+        let pay = |file: &str| {
+            office.run(&format!("pay --due-by {} --booked-through 0 --out {file}", office.date(7)))
+        };
+        let before = pay("before.csv");
+        office.withdraw("3");
+        laptop.cooperative.restore_from(&backup);
+        (0..books).for_each(|_| _ = laptop.attempt("send"));
+
+        assert_eq!(office.attempt("status").pop().unwrap()["is_saved"], false, "its marks are in no book");
+        office.send("1=10 2=10 >3=10");
+        office.run("confirm --all");
+        assert_eq!(office.offer(), "", "after {books} books");
+        let again = pay("after.csv");
+        assert_eq!((&again["payment_run"], &again["is_repeated"]), (&before["payment_run"], &json!(true)));
+    }
+}
+
+#[test]
+fn a_lost_book_is_not_taken_for_the_one_of_its_number_that_is_in_a_run() {
+    let (laptop, backup) = backed_up();
+    let office = laptop.recovered("office-2");
+    (0..2).for_each(|_| _ = office.run("send"));
+    laptop.cooperative.restore_from(&backup);
+    laptop.send_booked(1, "1=9 2=10 >3=9 4=20");
+    laptop.run("confirm --all");
+    laptop.close();
+    laptop.run("send");
+    let held_back = office.run("send")["held_back"].take();
+    assert!(held_back.as_array().unwrap().iter().any(|it| it["code"] == "missing_book"), "{held_back}");
+}
+
+#[test]
+fn a_firm_whose_first_book_was_lost_is_told_in_a_new_folder_too() {
+    let a = Desk::new();
+    a.cooperative.night(0);
+    let backup = a.cooperative.back_up();
+    a.send("1=10 >3=10");
+    a.withdraw("1");
+    a.cooperative.restore_from(&backup);
+    let sent = a.recovered("new").send("1=10 >3=10");
+    assert!(!sent["restoration"].is_null(), "{sent}");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_month_says_that_it_may_lack_a_lost_run() {
+    let (a, backup) = backed_up();
+    a.night("1=4 >3=4");
+    a.cooperative.restore_from(&backup);
+    let month = &a.run("statement --run 1")["date"].as_str().unwrap()[..7].to_owned();
+    let says_so = |month: &str| {
+        a.run(&format!("statement --month {month}"))["missing"].to_string().contains("restored")
+    };
+    assert!(says_so(month) && !says_so("2020-01"));
+}
+
+#[test]
+fn a_firm_that_knows_an_amendment_which_a_restore_has_lost_sends_nothing_until_it_has_a_fresh_charter() {
+    let (a, backup) = backed_up();
+    let founded = a.cooperative.charter().clone();
+    let other = gridlock_fixtures::restored(&founded, RunId(1), RunId(7));
+    std::fs::write(a.folder().join("charter.toml"), other.to_toml()).unwrap();
+    let first_run = a.cooperative.restore_from(&backup);
+    for line in ["send", "statement"] {
+        assert_eq!(a.error_of(line), "bad_charter", "{line}");
+    }
+    a.write("fresh.toml", &gridlock_fixtures::restored(&founded, RunId(1), first_run).to_toml());
+    a.run("renew-charter fresh.toml");
+    assert_eq!(held_back(&a.run("send")), ["1", "2", "3"]);
+}
+
+#[test]
+fn a_member_that_has_the_place_of_a_lost_one_is_listed() {
+    let a = Desk::with_a_list_of_members();
+    a.cooperative.night(0);
+    let backup = a.cooperative.back_up();
+    let lists = |id: &str| {
+        a.cooperative.enrol(id, a.key().public());
+        (0..2).for_each(|_| _ = a.send("1=10"));
+        gridlock_client::Firm::open(&a.folder()).unwrap().members().unwrap().unwrap().contains(id)
+    };
+    assert!(lists("LOST"));
+    a.cooperative.restore_from(&backup);
+    assert!(lists("NEW"));
 }

@@ -55,6 +55,18 @@ fn a_lost_book_is_not_called_saved_and_its_withdrawal_is_kept() {
 }
 
 #[test]
+fn the_book_that_has_come_back_is_ended_before_anybody_has_read_the_warning() {
+    let (a, backup) = backed_up();
+    a.withdraw("1");
+    a.cooperative.restore(&backup);
+    assert_eq!(a.offer(), "1=10 >2=10");
+    assert_eq!(a.error_of("watch --once"), RESTORED);
+    assert_eq!(a.offer(), "");
+    a.recovered("laptop").send("1=10 >2=10");
+    assert_eq!(a.offered("1"), 0, "the withdrawal is in that book");
+}
+
+#[test]
 fn a_firms_only_books_may_be_lost() {
     let a = Desk::new();
     let backup = a.cooperative.back_up();

@@ -3,6 +3,8 @@
 use std::sync::{Arc, PoisonError, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::future::ready;
+use futures::stream::{FuturesUnordered, StreamExt};
 use gridlock_net::NetError;
 use gridlock_net::runtime::{Instant, JoinSet};
 use gridlock_protocol::{
@@ -19,6 +21,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const CONFIRMATION_LASTS: Duration = Duration::from_secs(60);
 /// The least time between two searches that nobody waits for.
 const SEARCH_GAP: Duration = Duration::from_secs(1);
+/// A fork that is older than so many amendments shows only in that no account is agreed.
+const MOST_COMPARED: u32 = 4;
 
 impl Shared {
     /// Only an amendment is ever sent in a version that its asker has not used.
@@ -49,6 +53,32 @@ impl Client {
             answered += usize::from(outcome.unwrap_or(false));
         }
         answered
+    }
+
+    /// An account only counts amendments. So while `asking` goes on, this compares the last few with the servers', and
+    /// fails if three have another.
+    pub(crate) async fn unless_forked<T>(
+        &self,
+        asking: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        Ok(futures::future::try_join(self.check_succession(), asking).await?.1)
+    }
+
+    async fn check_succession(&self) -> Result<(), Error> {
+        let charter = self.charter();
+        let shared = charter.amendments().saturating_sub(MOST_COMPARED);
+        let ours = charter.enactments_after(shared);
+        let differs =
+            async |server| match self.link(server).request(TIMEOUT, &|_| Request::Enactments(shared)).await {
+                Ok(Response::Enactments(theirs)) => {
+                    Some(ours.iter().zip(&theirs).any(|(a, b)| a.message != b.message))
+                }
+                _ => None,
+            };
+        let asked = ServerId::ALL.into_iter().filter(|_| !ours.is_empty());
+        let answers = FuturesUnordered::from_iter(asked.map(differs)).filter_map(ready).take(QUORUM);
+        let differing = answers.filter(|&differs| ready(differs)).count().await;
+        if differing < WITNESSES { Ok(()) } else { Err(Error::ForkedCharter) }
     }
 
     /// Has the servers enact an amendment, and returns once [`Self::charter`] is certified to have it.

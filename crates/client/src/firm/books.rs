@@ -55,6 +55,10 @@ impl Firm {
         self.directory.write_json(&file_of(book.sequence), book)
     }
 
+    pub(super) fn forget_admitted(&self, sequence: u64) -> Result<(), Error> {
+        self.directory.remove(&file_of(sequence))
+    }
+
     /// As of the last fetch or sending.
     pub(super) fn newest(&self) -> Result<Option<Admitted>, Error> {
         self.directory.list(ADMITTED)?.pop().map_or(Ok(None), |sequence| self.admitted(sequence))
@@ -140,7 +144,10 @@ impl Firm {
 
     /// Whether a book after `base`, up to `newest`, was not saved from here.
     pub(super) fn has_a_strangers_book_between(&self, base: u64, newest: u64) -> Result<bool, Error> {
-        if newest <= base {
+        // The number of a lost book says nothing.
+        if !self.lost_books()?.is_empty() {
+            return Ok(true);
+        } else if newest <= base {
             return Ok(false);
         }
         let (books, is_whole) = self.books_from(newest, |book| book.replaces_from <= base + 1)?;
@@ -184,23 +191,27 @@ impl Firm {
     /// The sheet from which the next book is made.
     pub(super) fn sheet_of(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
         let mut sheet = self.known_sheet(newest)?;
-        if newest.is_some_and(|it| self.is_from_before_a_restoration(&it)) {
-            sheet.doubt_all(self.today());
-        }
+        self.take_in_lost_books(&mut sheet)?;
+        self.doubt_after_a_restoration(&mut sheet, newest.as_ref());
+        Ok(sheet)
+    }
+
+    /// It offers nothing, and has the restrictions of all books here.
+    pub(super) fn sheet_after_old_copies(&self, noticed: Moment) -> Result<Sheet, Error> {
+        let at_hand = self.books_at_hand()?;
+        let mut sheet = start_afresh(at_hand.iter().map(|book| book.sheet.clone()), false, noticed);
+        at_hand.last().iter().for_each(|book| sheet.remember_amounts_of(&book.sheet, noticed.day));
+        at_hand
+            .last()
+            .into_iter()
+            .filter(|book| !book.is_under_an_earlier_key)
+            .for_each(|book| sheet.keep_payments_of(&book.sheet));
         Ok(sheet)
     }
 
     fn known_sheet(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
         if let Some(noticed) = self.books_lost_at()? {
-            let at_hand = self.books_at_hand()?;
-            let mut sheet = start_afresh(at_hand.iter().map(|book| book.sheet.clone()), false, noticed);
-            at_hand.last().iter().for_each(|book| sheet.remember_amounts_of(&book.sheet, noticed.day));
-            at_hand
-                .last()
-                .into_iter()
-                .filter(|book| !book.is_under_an_earlier_key)
-                .for_each(|book| sheet.keep_payments_of(&book.sheet));
-            return Ok(sheet);
+            return self.sheet_after_old_copies(noticed);
         }
         let Some(newest) = newest else { return Ok(Sheet::default()) };
         let book = match newest.id {
@@ -261,7 +272,7 @@ impl Firm {
         let ids =
             self.directory.book_ids()?.into_iter().filter(|id| recent.contains(id) || !old.contains(id));
         let mut books = ids.map(|id| self.open_book(id)).collect::<Result<Vec<_>, _>>()?;
-        books.sort_by_key(|book| book.header.sequence);
+        books.sort_by_key(|book| self.place(book.header.made_for, book.header.sequence));
         Ok(books)
     }
 
@@ -318,7 +329,7 @@ impl Firm {
             {
                 kept.extend(book.id);
             } else {
-                self.directory.remove(&file_of(sequence))?;
+                self.forget_admitted(sequence)?;
             }
         }
         let mut with_receipts = self.directory.sequences_with_receipts()?;

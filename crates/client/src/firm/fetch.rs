@@ -38,10 +38,10 @@ impl Firm {
 
     async fn fetch_statements_at_pace(&self) -> Result<Fetched, Error> {
         self.check_trusting_period()?;
-        self.check_not_restored()?;
+        self.stop_if_restored().await?;
         let before = self.gapless_through()?;
         let replies = loop {
-            let replies = match self.client.account_replies(&self.owner).await? {
+            let replies = match self.client.unless_forked(self.client.account_replies(&self.owner)).await? {
                 AccountReplies::Agreed(account) => {
                     AccountReplies::Agreed(self.with_lost_book(*account)?.into())
                 }
@@ -138,6 +138,7 @@ impl Firm {
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
         self.note_charter_in_force().await?;
         self.check_history(account).await?;
+        self.leave_lost_history(account)?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
@@ -149,7 +150,7 @@ impl Firm {
             firm.fetch_book(newest.id()).await?;
         }
         self.note_admitted(account)?;
-        self.note_restoration(account)?;
+        self.note_restoration()?;
         self.note_coverage(account)
     }
 
@@ -191,7 +192,7 @@ impl Firm {
     }
 
     /// Says whether it can be opened.
-    async fn fetch_book(&self, id: BookId) -> Result<bool, Error> {
+    pub(super) async fn fetch_book(&self, id: BookId) -> Result<bool, Error> {
         let is_here = self.directory.has_book(id);
         if is_here || self.directory.unreadable()?.books.contains(&id) {
             return Ok(is_here);

@@ -303,7 +303,7 @@ impl Firm {
     /// Where the firm stands, by the word of five servers. After a restoration it names this folder's newest book,
     /// which is in no run, if the servers have lost that.
     pub async fn account(&self) -> Result<Account, Error> {
-        self.with_lost_book(self.client.account(&self.owner).await?)
+        self.with_lost_book(self.client.unless_forked(self.client.account(&self.owner)).await?)
     }
 
     /// Verifies and reads the statement of one of [`Self::runs`], or of [`Fetched::waiting`]. It needs no network.

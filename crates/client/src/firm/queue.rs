@@ -82,6 +82,7 @@ fn path_of(name: &str) -> String {
 impl Firm {
     /// Puts a change in the queue. The next [`Self::send`] of this value or a clone fails if it is rejected.
     pub fn enqueue(&self, change: Change) -> Result<(), Error> {
+        self.check_restoration_is_read(&change)?;
         let base = self.newest()?.map_or(0, |newest| newest.sequence);
         let is_pressing = match change {
             Change::Pad(_) => false,
@@ -159,6 +160,7 @@ impl Firm {
         if self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name))
             || self.books_lost_at()?.is_some()
             || self.is_to_be_sent_again(None)?
+            || !self.lost_books()?.is_empty()
         {
             return Ok(true);
         }

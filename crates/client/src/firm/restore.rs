@@ -2,6 +2,7 @@
 //!
 //! Two liars cannot bring it about, whoever lags beside them. `journal/sealing/a-restore-of-all-servers.md` has the argument.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
@@ -10,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Firm, News, books::Admitted};
 use crate::error::{Error, Restore};
-use crate::rules::Moment;
+use crate::layout::{Layout, lay_out};
+use crate::rules::{Moment, offer};
 
 const RESTORE: &str = "restore.json";
 
@@ -24,21 +26,27 @@ struct Record {
     noticed: Moment,
     /// What the servers called published then.
     published: Option<RunId>,
+    /// Whether a book that offers nothing has replaced the one that came back.
+    #[serde(default)]
+    has_ended_the_book: bool,
 }
 
 /// What five servers have told this directory, in receipts, statements and accounts.
-struct Known {
+struct Known<'a> {
+    firm: &'a Firm,
     newest: Option<Admitted>,
     published: Option<RunId>,
     runs: Vec<RunId>,
 }
 
-impl Known {
+impl Known<'_> {
     fn has_a_book_that_is_not_in(&self, account: &Account) -> bool {
         self.newest.is_some_and(|known| {
             let ids = known.id.zip(account.book.as_ref().map(BookHeader::id));
-            known.sequence > account.sequence
-                || (known.sequence == account.sequence && ids.is_some_and(|(ours, theirs)| ours != theirs))
+            match self.firm.place_of(&known).cmp(&self.firm.place_in(account)) {
+                Ordering::Equal => ids.is_some_and(|(ours, theirs)| ours != theirs),
+                order => order.is_gt(),
+            }
         })
     }
 
@@ -65,7 +73,7 @@ impl Known {
 }
 
 impl Firm {
-    /// What was found and has not been [accepted](Self::accept_restore). Until then nothing is fetched or sent. It needs
+    /// What was found and has not been [accepted](Self::accept_restore). Until then nothing is fetched or offered. It needs
     /// no network.
     pub fn restored(&self) -> Result<Option<Restore>, Error> {
         Ok(self.last_restore()?.filter(|record| !record.is_read).map(|record| record.restore))
@@ -104,9 +112,40 @@ impl Firm {
         self.restored()?.map_or(Ok(()), |restore| Err(Error::Restored(restore)))
     }
 
+    /// The book that has come back lacks the lost books' withdrawals and payments. So it is ended at once, and until that
+    /// has worked each call tries again.
+    pub(super) async fn stop_if_restored(&self) -> Result<(), Error> {
+        let Some(record) = self.last_restore()?.filter(|record| !record.is_read) else { return Ok(()) };
+        let restore = record.restore.clone();
+        if restore.has_lost_books
+            && !record.has_ended_the_book
+            && self.end_the_book(record.noticed).await.is_ok()
+        {
+            // A person may have read it meanwhile.
+            let record = self.last_restore()?.unwrap_or(record);
+            self.directory.write_json(RESTORE, &Record { has_ended_the_book: true, ..record })?;
+        }
+        Err(Error::Restored(restore))
+    }
+
+    /// Saves one that offers nothing. The folder takes no note of its receipts, since its numbers are still the lost ones.
+    async fn end_the_book(&self, noticed: Moment) -> Result<(), Error> {
+        let account = self.client.account(&self.owner).await?;
+        let Some(standing) = &account.book else { return Ok(()) };
+        self.fetch_book(standing.id()).await?;
+        let sheet = self.sheet_after_old_copies(noticed)?;
+        let (facts, ..) = self.facts_after(account.published.unwrap_or_default())?;
+        let offer = offer(&sheet, &facts);
+        let Layout { book, backup, .. } =
+            lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
+        let sealed = self.seal_next(&account, &book, backup);
+        self.note_sealed(sealed.id())?;
+        self.client.save(&sealed).await.map(drop)
+    }
+
     /// Fails unless an agreed account follows from all that is known here. Call it before anything is taken from that.
     pub(super) async fn check_history(&self, account: &Account) -> Result<(), Error> {
-        self.check_not_restored()?;
+        self.stop_if_restored().await?;
         let known = self.known()?;
         let compared = known.runs_to_compare().iter().map(|&run| self.has_another_result(account, run));
         if !known.is_ahead_of(account) && !try_join_all(compared).await?.contains(&true) {
@@ -133,10 +172,16 @@ impl Firm {
             lost_runs,
             copy: format!("before-restore-{}", self.now().ms / 1000),
         };
-        let record =
-            Record { restore, is_read: false, lost, noticed: self.now(), published: account.published };
+        let record = Record {
+            restore,
+            is_read: false,
+            lost,
+            noticed: self.now(),
+            published: account.published,
+            has_ended_the_book: false,
+        };
         self.directory.write_json(RESTORE, &record)?;
-        self.check_not_restored()
+        self.stop_if_restored().await
     }
 
     /// Whoever books statements goes on from the last run that it has had, and would pass over this one in silence.
@@ -170,9 +215,9 @@ impl Firm {
         )
     }
 
-    fn known(&self) -> Result<Known, Error> {
+    fn known(&self) -> Result<Known<'_>, Error> {
         let published = self.directory.coverage()?.agreed_through;
-        Ok(Known { newest: self.newest()?, published, runs: self.directory.runs()? })
+        Ok(Known { firm: self, newest: self.newest()?, published, runs: self.directory.runs()? })
     }
 
     fn last_restore(&self) -> Result<Option<Record>, Error> {

@@ -1,5 +1,6 @@
 //! Making the next book from the newest and the queue, and saving it.
 
+use gridlock_book::Book;
 use gridlock_protocol::{Account, Limits, Receipt, Refusal, RunId, Saved};
 
 use super::{Firm, News, Refund, applied::Applied, queue::Entry};
@@ -92,6 +93,19 @@ impl Firm {
         }
     }
 
+    /// The book that follows the account's newest.
+    pub(super) fn seal_next(&self, account: &Account, book: &Book, backup: Vec<u8>) -> SealedBook {
+        let draft = Draft {
+            sequence: account.sequence + 1,
+            accounts_for: account.published,
+            shape: book.shape,
+            slots: book.bytes.clone(),
+            backup,
+        };
+        let nonce = getrandom::u64().unwrap_or_else(|_| self.now().ms).to_le_bytes();
+        SealedBook::seal_with(self.charter(), &self.owner, draft, Some(account.open_run), &nonce)
+    }
+
     async fn attempt(
         &self,
         account: &Account,
@@ -127,16 +141,7 @@ impl Firm {
         let refunds = Refund::all_of(&offer, &sheet, &partners);
         let Layout { book, contents, backup } =
             lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
-        let draft = Draft {
-            sequence: account.sequence + 1,
-            accounts_for: account.published,
-            shape: book.shape,
-            slots: book.bytes.clone(),
-            backup,
-        };
-        let nonce = getrandom::u64().unwrap_or_else(|_| self.now().ms).to_le_bytes();
-        let sealed =
-            SealedBook::seal_with(self.charter(), &self.owner, draft, Some(account.open_run), &nonce);
+        let sealed = self.seal_next(account, &book, backup);
         let was_from_elsewhere = self.is_from_elsewhere()?;
         if was_from_elsewhere && !follows_a_fresh_start {
             self.note_news(&News::FromElsewhere)?;
@@ -154,6 +159,7 @@ impl Firm {
         self.store_charter()?;
         self.directory.write_receipts(&saved)?;
         self.note_saved(&saved)?;
+        self.forget_lost_books()?;
         outcomes.iter().try_for_each(|(name, _)| self.remove_entry(name))?;
         self.keep_open(OpenBook::with(sealed.header().clone(), &book.bytes, contents, Format::Current)?);
         // The book is saved even if this fails, and the next sending tries again.

@@ -41,6 +41,7 @@ mod exports;
 mod facts;
 mod forgetting;
 mod lists;
+mod lost;
 mod marks;
 mod offer;
 mod other_transfers;
