@@ -573,3 +573,19 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [What lingers showed in a book's shape](what-lingers-showed-in-the-shape.md)
 - [Word of a stranger's book was lost](word-of-a-strangers-book-was-lost.md)
 - [Workers that could not reach each other stopped the run](workers-that-cannot-reach-each-other.md)
+
+## One verdict for each bill
+
+- [A run paid direct debits](a-run-paid-direct-debits.md)
+- [A run paid what the book held back](a-run-paid-what-the-book-held-back.md)
+- [A figure exceeded its bill](a-figure-exceeded-its-bill.md)
+- [A run took a payment or a setoff off as a credit](credits-were-pooled.md)
+- [A full book forgot which credits were taken](taken-credits-were-forgotten.md)
+- [An instalment below the setoff ended its bill](an-instalment-ended-its-bill.md)
+- [An office paid last year's e-invoices](an-office-paid-old-einvoices.md)
+- [A booked setoff within a sum was taken off again](a-setoff-in-a-sum-was-taken-off-twice.md)
+- [A run by the day passed over due bills without a word](due-bills-were-not-named.md)
+- [A debt was paid under two numbers](a-debt-was-paid-under-two-numbers.md)
+- [Payments went by old files](payments-went-by-old-files.md)
+- [A part payment or a part credit was taken for all of its bill](a-part-payment-was-taken-for-all.md)
+- [A paused run blocked every payment](a-paused-run-blocked-every-payment.md) (partly open)

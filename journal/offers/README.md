@@ -40,6 +40,7 @@ A debt that both firms state falsely, or pay without [`pay`](../../docs/paying.m
 - [Three things that were forgotten too soon, or kept too long](what-later-files-take-back.md)
 - [Refunds rest on words](refunds-rest-on-words.md)
 - [A series, a reference and an old bill](three-ways-to-settle-twice.md)
+- [One verdict for each bill](one-verdict.md)
 - [A proposal must add up](a-proposal-must-add-up.md)
 
 Code and data: [`firms-model.patch`](firms-model.patch).

@@ -1,10 +1,11 @@
 //! The bills that a firm is about to pay: reading them from its files, and saying why one has no figure.
 
 use anyhow::{Result, bail, ensure};
-use gridlock_book::Side;
-use gridlock_bookkeeping::{Import, Item, Problem, Severity, one_line};
+use gridlock_book::{Day, Side};
+use gridlock_bookkeeping::{Import, Item, OutsideBill, Problem, Severity, one_line};
 use gridlock_client::BillToPay;
 use gridlock_client::rules::{Change, Files, NoFigure};
+use gridlock_protocol::day_of;
 
 use crate::failure::Failure;
 use crate::reading::{self, Given};
@@ -83,6 +84,11 @@ pub fn bills_in(import: &Import) -> Result<Vec<(BillToPay, &str)>> {
     Ok(bills)
 }
 
+/// One without any date counts as due.
+pub fn due_day(bill: &OutsideBill) -> Day {
+    bill.due.as_deref().and_then(|it| it.parse().ok()).map_or(Day(0), day_of)
+}
+
 pub fn name(bill: &BillToPay) -> String {
     format!("bill {} from {}", one_line(&bill.number), one_line(&bill.counterparty))
 }
@@ -90,7 +96,8 @@ pub fn name(bill: &BillToPay) -> String {
 /// What a person can do about it.
 pub fn remedy(why: NoFigure) -> String {
     match why {
-        NoFigure::NotSaved | NoFigure::WaitsForRun(_) => "Repeat this command".into(),
+        NoFigure::NotSaved => "Repeat this command".into(),
+        NoFigure::WaitsForRun(_) => "Ask again once that is published or abandoned".into(),
         NoFigure::NotListed => "Give what your accounts have as open on it as --open, with --booked-through".into(),
         NoFigure::HeldBack(hold) if hold.needs_open() => "If any of it is open, `confirm` it by its number, with --open".into(),
         NoFigure::HeldBack(_) => "If it is open, `confirm` it by its number".into(),

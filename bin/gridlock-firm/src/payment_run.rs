@@ -1,24 +1,24 @@
 //! A payment run, for the command and the page: from what the firm asks to the file for its bank. The client's rule
 //! decides every amount.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
-use gridlock_book::{normalise_firm_id, normalise_number};
+use gridlock_book::{Day, normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{
-    Money, Order, Orders, Payee, Problem, Proposal, ProposedBill, Purpose, Rows, Severity, Source,
-    is_plain_transfer,
+    Money, Order, Orders, OutsideBill, Payee, Problem, Proposal, ProposedBill, Purpose, Rows, Severity,
+    Source, is_plain_transfer,
 };
 use gridlock_client::BillToPay;
 use gridlock_client::rules::{
-    Key, NetTransfer, NoFigure, NoTransfers, Paying, PaymentRun, Transfer, Transfers,
+    Key, NetTransfer, NoFigure, NoTransfers, Paying, PaymentRun, Sheet, Transfer, Transfers,
 };
 use gridlock_protocol::{Account, Digest, RunId, date_of, day_of};
 use jiff::civil::Date;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::bills::{bills_in, name, remedy, unsent_files};
+use crate::bills::{bills_in, due_day, name, remedy, unsent_files};
 use crate::failure::Failure;
 use crate::payees::{self, Accounts, Payees, iban};
 use crate::reading::{Given, short};
@@ -109,6 +109,7 @@ impl Plan {
         let (bills, form) = if let Some(source) = proposals.first() {
             read_proposal(session, source, &payees, &mut left_out)?
         } else if let Some(day) = request.due_by {
+            left_out.extend(outside_bills(session, &sheet, day_of(day)));
             let due = session
                 .firm
                 .due_by(day_of(day), hash)?
@@ -356,6 +357,29 @@ fn make_orders(
         .max_by_key(|&(name, count)| (count, name))
         .map_or(session.firm.id().as_str(), |it| it.0);
     Ok((bills, Form::Own { orders, accounts, payer: payer.to_owned(), is_csv: request.is_csv }))
+}
+
+/// Those that are due by this day. Only the folder that has sent their files knows which they are.
+fn outside_bills(session: &Session, sheet: &Sheet, day: Day) -> Vec<Value> {
+    if sheet.outside_due.is_none_or(|first| first > day) {
+        return Vec::new();
+    }
+    let mut due = session.taken().outside;
+    due.retain(|it| due_day(it) <= day);
+    if due.is_empty() {
+        let message = "Left out: bills that take no part, such as those of non-members. They were sent from another computer, which can name them. Pay them as usual.";
+        return vec![json!({"code": "not_in_the_book", "message": message})];
+    }
+    let mut named = HashSet::new();
+    let bills = due.into_iter().map(|OutsideBill { counterparty, number, code, .. }| {
+        (BillToPay { counterparty, number, amount_cents: None }, code)
+    });
+    let bills = bills.filter(|(bill, _)| {
+        sheet.rows.get(&bill.key()).is_none_or(|row| row.invoice.is_none()) && named.insert(bill.key())
+    });
+    bills
+        .map(|(bill, code)| omission(&bill, &code, &format!("it takes no part ({code}). Pay it as usual")))
+        .collect()
 }
 
 fn omission(bill: &BillToPay, code: &str, why: &str) -> Value {

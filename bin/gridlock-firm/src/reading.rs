@@ -179,6 +179,7 @@ pub fn files_at(
             .map(|((id, number), _)| key(Side::Payable, id, number))
             .collect(),
         evidence: all,
+        outside_due: import.outside.iter().map(crate::bills::due_day).min(),
         has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         respelled: import

@@ -4,7 +4,7 @@
 //! change as a [note](gridlock_client::Firm::attach_note), and is stored only once that is saved.
 
 use anyhow::Result;
-use gridlock_bookkeeping::{Import, Statement};
+use gridlock_bookkeeping::{Import, OutsideBill, Statement};
 use gridlock_client::rules::{Change, Extent, Files, Sender};
 use gridlock_client::{Error, Sent};
 use gridlock_protocol::{Digest, Receipt, RunId};
@@ -37,6 +37,9 @@ pub struct Taken {
     /// The extent and the time of a person's later files, of which nothing was taken. In a note, those that it makes good.
     #[serde(default)]
     pub refused: Option<(Extent, u64)>,
+    /// Their bills that are in no book.
+    #[serde(default)]
+    pub outside: Vec<OutsideBill>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,6 +65,7 @@ impl Session {
         };
         let taken = Taken {
             refused: self.stored().refused,
+            outside: if files.can_only_close() { self.taken().outside } else { import.outside.clone() },
             by_hand_ms: (files.sender == Sender::Person).then_some(files.given.ms),
             ..taken
         };
@@ -163,7 +167,14 @@ impl Taken {
         let refused =
             self.refused.filter(|it| Some(*it) != next.refused || (is_an_addition && it.0 == Extent::Whole));
         if is_an_addition {
-            return Self { watched_then: next.watched_then, by_hand_ms: next.by_hand_ms, refused, ..self };
+            let outside = [self.outside, next.outside].concat();
+            return Self {
+                watched_then: next.watched_then,
+                by_hand_ms: next.by_hand_ms,
+                refused,
+                outside,
+                ..self
+            };
         }
         Self { watched_ms: next.watched_ms.or(self.watched_ms), refused, ..next }
     }

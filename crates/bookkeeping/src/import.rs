@@ -63,6 +63,8 @@ pub struct Import {
     pub contradicted: Vec<Item>,
     /// For each file's place, the side, the firm's id or name, and the number of each of its rows that is no item.
     pub other_rows: BTreeSet<(usize, Side, String, String)>,
+    /// The open bills that are no items, such as those of non-members.
+    pub outside: Vec<OutsideBill>,
     /// For each file's place, the accounts of which a row was read by a guess, or not at all. Their balance is no fact.
     pub guessed: BTreeSet<(usize, Side, String)>,
     /// Likewise those with a row that is not understood and may lower a debt. Without an id, it is the whole side.
@@ -277,4 +279,17 @@ pub fn import_under(
     import.items.iter().for_each(|item| import.files[item.files[0]].invoices += 1);
     import.sort_findings();
     import
+}
+
+/// A bill that takes no part, and is to be paid all the same.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct OutsideBill {
+    /// Its supplier's id, or else its name.
+    pub counterparty: String,
+    /// Its number.
+    pub number: String,
+    /// When it is due, or else when it was issued.
+    pub due: Option<String>,
+    /// The [code](crate::Problem::code) of why it takes no part.
+    pub code: String,
 }

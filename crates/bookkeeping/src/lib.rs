@@ -62,7 +62,7 @@ pub use difference::Differences;
 pub use evidence::{Evidence, EvidenceKind, Sighting};
 pub use finding::{Finding, Place, Problem, Severity};
 pub use fund::{FundAccount, FundFileError, fund_table};
-pub use import::{Circumstances, FileSummary, Firm, Import, Item, Total, import, import_under};
+pub use import::{Circumstances, FileSummary, Firm, Import, Item, OutsideBill, Total, import, import_under};
 pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
 pub use number::plain_number;

@@ -148,7 +148,7 @@ impl App {
 
     /// Call it when the queue has been saved.
     pub fn note_payments_saved(self: &Arc<Self>, account: &Account) {
-        let last_closed = closed_runs(account).last();
+        let last_closed = self.session.firm.run_to_wait_for(account).unwrap_or(closed_runs(account).last());
         if self.advance_payments(Stage::Queued, last_closed.map_or(Stage::Over, Stage::Waiting))
             && let Some(last) = last_closed
         {

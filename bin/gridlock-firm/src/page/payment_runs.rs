@@ -5,7 +5,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail};
 use gridlock_book::Side;
 use gridlock_bookkeeping::Source;
-use gridlock_client::closed_runs;
 use gridlock_client::rules::Change;
 use gridlock_protocol::date_of;
 use serde::Deserialize;
@@ -67,7 +66,7 @@ impl App {
         self.progress.subscribe().wait_for(|it| !it.is_sending).await?;
         let account = self.account.borrow().clone().context("the servers have not answered")?;
         // Whether or not it has one of these bills, or servers would see which by the firm's asking again.
-        if let Some(run) = closed_runs(&account).last() {
+        if let Some(run) = self.session.firm.run_to_wait_for(&account)? {
             bail!("run {run} has closed, so pay nothing yet. Ask again once it is published");
         }
         let Written { file, mut sentences, run, .. } =

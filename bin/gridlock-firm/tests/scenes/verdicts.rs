@@ -1,10 +1,11 @@
 //! Offers, `pay` and payment runs go by one verdict. A run pays only what it can explain, and names all else that is due.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::banks::write_payment;
 use crate::desk::{Desk, short_memory};
 use crate::doubts::questions;
+use crate::paying::books_sent;
 use crate::payment_runs::{BY_PROPOSAL, document, due_by, issue, left_out, lines, propose};
 
 /// What a run by the day pays, and what it leaves out.
@@ -264,4 +265,50 @@ fn an_einvoice_that_is_confirmed_at_nothing_counts_as_paid_and_can_be_put_back()
     assert_eq!((a.offer(), run_by(&a, 0)), Default::default());
     a.confirm_open("41", 1000);
     assert_eq!(a.offer(), "41=1000");
+}
+
+#[test]
+fn a_run_by_the_day_names_the_due_bills_of_non_members() {
+    let a = Desk::new();
+    a.run("contact Bravo B");
+    a.run("contact Power --not-a-member");
+    let export = |rows: &str| {
+        a.write(
+            "open.csv",
+            &format!("side,counterparty,name,number,amount,due\npayable,B,Bravo,877,50,\n{rows}"),
+        );
+        a.run("send open.csv");
+    };
+    export(&format!("payable,,Power,5501,1900,{}\npayable,,Power,5502,1900,{}\n", a.date(3), a.date(33)));
+    assert_eq!(run_by(&a, 0), ["877=50", ""]);
+    assert_eq!(run_by(&a, 7), ["", "5501:not_a_member"]);
+    assert_eq!(run_by(&a.another("laptop"), 7), ["", ":not_in_the_book"]);
+    export("");
+    assert_eq!(run_by(&a, 8), ["", ""]);
+}
+
+#[test]
+fn a_run_that_is_paused_for_days_blocks_only_the_bills_that_it_may_have() {
+    for (days, paid, waiting) in [(0, "2=50", "1:waits_for_run"), (-1, "2=50", "")] {
+        let a = Desk::new().with_a_sale();
+        a.send(&format!("1=100@{}", a.date(3)));
+        (0..3).for_each(|_| a.close());
+        a.send(&format!("1=100@{} 2=50 3=7@{}", a.date(0), a.date(1)));
+        let before = books_sent(&a);
+        assert_eq!(run_by(&a, days), [paid, waiting]);
+        assert_eq!([figure(&a, "3"), figure(&a, "1")], [json!(7), json!("waits_for_run")]);
+        assert_eq!(books_sent(&a) - before, 3);
+    }
+}
+
+/// The supplier has collected it meanwhile.
+#[test]
+#[should_panic(expected = "known bug: a paused run sets off a bill that has fallen due")]
+fn a_run_that_is_paused_for_days_sets_off_no_bill_that_has_fallen_due() {
+    let a = Desk::new().with_a_sale();
+    issue(&a, "41=100", 8, "<PaymentMeansCode>59</PaymentMeansCode>");
+    a.run("send inbox");
+    (0..10).for_each(|_| a.close());
+    a.publish_all();
+    assert_eq!(a.bills_set_off(), 0, "known bug: a paused run sets off a bill that has fallen due");
 }

@@ -107,6 +107,7 @@ impl Firm {
             facts.setoffs.values_mut().for_each(|setoffs| setoffs.retain(|setoff| setoff.run <= published));
             let last_day = if facts.published > published { Default::default() } else { last_day };
             facts.published = published;
+            facts.is_paused = self.is_paused(account)?;
             facts.at_stake = self.at_stake(account, &facts, last_day)?;
             let mut closed = (published.next().0..account.open_run.0).map(RunId);
             facts.cash.is_quiet = closed.all(|run| account.abandoned.contains(&run));

@@ -14,6 +14,9 @@ use crate::rules::{Bill, Change, Facts, Key, NoFigure, NoTransfers, Paying, Shee
 /// The pauses between questions about a closed run double from the first to the last.
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
 
+/// Runs are paused once so many have closed, and none has been published for as many days.
+const PAUSED_DAYS: u16 = 3;
+
 /// A bill that the firm is about to pay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BillToPay {
@@ -69,7 +72,7 @@ impl Firm {
     /// their amounts show.
     ///
     /// It returns once five servers have signed for a book without them, and every run that had closed by then is
-    /// published or abandoned. That may take a night. If it fails or is dropped, pay nothing, and call it again.
+    /// published or abandoned, unless [runs are paused](Self::run_to_wait_for). That may take a night. If it fails or is dropped, pay nothing, and call it again.
     ///
     /// The figures are saved with the book, so every computer of the firm's gets the same, until files show less.
     pub async fn pay(
@@ -93,7 +96,7 @@ impl Firm {
         let firm = self.at_pace();
         firm.enqueue(Change::Pay(paying.clone()))?;
         let mut sent = firm.send_and_report(|receipt| watch(PayProgress::Receipt(receipt))).await?;
-        if let Some(last) = closed(&sent.account).last() {
+        if let Some(last) = firm.run_to_wait_for(&sent.account)? {
             watch(PayProgress::Waiting(last));
             firm.wait_through(last).await?;
             firm.enqueue(Change::Pay(paying.clone()))?;
@@ -132,6 +135,7 @@ impl Firm {
         let reach =
             sheet.needs_runs_after(self.before_recent_runs(published)).min(paying.booked.unwrap_or_default());
         let (mut facts, last_day, _) = self.facts_after(reach)?;
+        facts.is_paused = account.map_or(Ok(false), |it| self.is_paused(it))?;
         facts.at_stake = match account.filter(|it| it.published.unwrap_or_default() <= facts.published) {
             Some(account) => self.at_stake(account, &facts, last_day)?,
             None => None,
@@ -160,6 +164,22 @@ impl Firm {
             LeftToPay { pay_cents, since: since(&sheet).filter(|&day| day > Day(0)) }
         };
         Ok(paying.bills.iter().zip(sheet.left_to_pay(paying, &facts)).map(left).collect())
+    }
+
+    /// The last closed run, whichever bills it has, or servers would see that by the firm's asking again. If the runs
+    /// are paused there is none, and only the bills that they may have get no figure.
+    pub fn run_to_wait_for(&self, account: &Account) -> Result<Option<RunId>, Error> {
+        Ok(if self.is_paused(account)? { None } else { closed(account).last() })
+    }
+
+    /// Servers know all that this rests on.
+    pub(super) fn is_paused(&self, account: &Account) -> Result<bool, Error> {
+        if closed(account).count() < PAUSED_DAYS.into() {
+            return Ok(false);
+        }
+        let (_, last_day, _) =
+            self.facts_after(RunId(account.published.unwrap_or_default().0.saturating_sub(1)))?;
+        Ok(last_day.0.saturating_add(PAUSED_DAYS) <= self.today().0)
     }
 
     /// Asks at fixed pauses, until every closed run up to this one is published or abandoned.

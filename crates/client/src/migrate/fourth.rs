@@ -131,6 +131,7 @@ impl From<Sheet> for rules::Sheet {
             doubt_ended_on: old.doubt_ended_on,
             contents: old.contents,
             refused: old.refused,
+            outside_due: None,
             exported_sides: old.exported_sides,
             listed_sides: old.listed_sides,
             recurring: old.recurring,
@@ -424,6 +425,7 @@ impl From<Files> for rules::Files {
             closed: old.closed,
             respelled: old.respelled,
             has_a_booking_row: old.has_a_booking_row,
+            outside_due: None,
         }
     }
 }

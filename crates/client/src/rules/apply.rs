@@ -190,6 +190,8 @@ impl Sheet {
         for key in waiting {
             self.rows.entry(key).and_modify(|row| row.invoice = None);
         }
+        let earlier = self.outside_due.filter(|_| files.extent == Extent::Addition);
+        self.outside_due = earlier.into_iter().chain(files.outside_due).min();
         if files.extent != Extent::Addition {
             self.awaits_files = false;
             self.given_ms = files.given.ms;

@@ -210,6 +210,8 @@ pub struct Files {
     pub respelled: BTreeSet<(u64, u64)>,
     /// The ledger itself says what is `booked`, by a row.
     pub has_a_booking_row: bool,
+    /// See [`Sheet::outside_due`].
+    pub outside_due: Option<Day>,
 }
 
 /// Something that may have lowered a debt, and that is no part of a list's balance. It can only stop offers.
@@ -287,7 +289,7 @@ impl Files {
     }
 
     /// Nothing is added but by a person.
-    pub(crate) fn can_only_close(&self) -> bool {
+    pub fn can_only_close(&self) -> bool {
         (self.sender, self.extent) == (Sender::Watch, Extent::Addition)
     }
 

@@ -42,6 +42,8 @@ pub struct Facts {
     pub missing: Option<Missing>,
     /// The most that the runs in progress can set off on each number, unless one of their books is not here.
     pub at_stake: Option<HashMap<Key, u64>>,
+    /// Those runs have been closed for days, so no payment waits for them.
+    pub is_paused: bool,
     /// The newest book has expired or was ended, so the firm may have paid its invoices without a word.
     pub has_lapsed: bool,
     /// The setoffs on deposits and rooms, which are in nothing above.
@@ -81,6 +83,7 @@ impl Facts {
             sums: BTreeMap::new(),
             missing: None,
             at_stake: Some(HashMap::new()),
+            is_paused: false,
             has_lapsed: false,
             cash: CashFacts::default(),
         }

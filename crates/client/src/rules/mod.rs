@@ -24,7 +24,7 @@
 //! | 11 | A cent of a deposit with a fund is spent once. | `cash` |
 //!
 //! The firm's whole state, its [`Sheet`], is in its newest book. The other modules keep that within the book's room, and
-//! through a new key. `journal/offers/a-guess-may-only-stop-an-offer.md` and `journal/offers/a-book-without-a-list.md` have the reasons.
+//! through a new key. `journal/offers/a-guess-may-only-stop-an-offer.md`, `journal/offers/one-verdict.md` and `journal/offers/a-book-without-a-list.md` have the reasons.
 
 mod afresh;
 mod apply;

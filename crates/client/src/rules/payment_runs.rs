@@ -53,15 +53,9 @@ pub enum NoTransfers {
 
 impl NoFigure {
     /// Whether the same request may get a figure later, or with another word on what is booked.
-    fn holds_up_a_run(self) -> bool {
-        matches!(
-            self,
-            Self::NotSaved
-                | Self::OldFiles
-                | Self::WaitsForRun(_)
-                | Self::SayWhatIsBooked(_)
-                | Self::NotPublished(_)
-        )
+    fn holds_up_a_run(self, facts: &Facts) -> bool {
+        matches!(self, Self::NotSaved | Self::OldFiles | Self::SayWhatIsBooked(_) | Self::NotPublished(_))
+            || (matches!(self, Self::WaitsForRun(_)) && !facts.is_paused)
     }
 }
 
@@ -97,7 +91,7 @@ impl Sheet {
             return Ok(0);
         }
         let all = paying.bills.iter().copied().zip(self.figures_of_a_run(paying, facts));
-        let free = all.filter(|(_, it)| it.err().is_none_or(|it| it.holds_up_a_run()));
+        let free = all.filter(|(_, it)| it.err().is_none_or(|it| it.holds_up_a_run(facts)));
         let (bills, figures): (Vec<_>, Vec<_>) = free.unzip();
         let paying = Paying { bills, ..paying.clone() };
         self.take_out_to_pay(&paying.bills, facts);
@@ -158,7 +152,7 @@ impl Sheet {
             Vec::from_iter(paying.bills.iter().zip(self.figures_of_a_run(paying, facts)).map(verdict));
         let Some(run) = run else {
             let others = self.other_transfers.passing(&paying.other_transfers, facts.now.day);
-            let why = bills.iter().filter_map(|it| it.err()).find(|it| it.holds_up_a_run());
+            let why = bills.iter().filter_map(|it| it.err()).find(|it| it.holds_up_a_run(facts));
             return match why.or(others.first().map(|_| NoFigure::NotSaved)) {
                 Some(why) => Err(NoTransfers::Waits(why)),
                 None => Ok(Transfers { run, bills, others: BTreeSet::new() }),

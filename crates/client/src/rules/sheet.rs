@@ -173,6 +173,8 @@ pub struct Sheet {
     pub contents: Vec<(u32, Day)>,
     /// Files of this extent were refused although they had news, and none have been taken in their place.
     pub refused: Option<Extent>,
+    /// When the first bill is due that the files have and the book has not, such as a non-member's.
+    pub outside_due: Option<Day>,
     /// Whether any export has had payables, and receivables.
     pub exported_sides: [bool; 2],
     /// Whether the last whole files had a list for each of those, if only by having no row left there.

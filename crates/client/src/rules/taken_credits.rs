@@ -218,3 +218,20 @@ fn by_account_and_amount(credits: &BTreeMap<Key, u64>) -> HashMap<(Key, u64), Ve
     }
     by_amount
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credits_that_had_no_room_are_all_taken() {
+        let key = |partner, number| Key { side: Side::Payable, partner: FirmTag(partner), number };
+        let keys = [key(1, 1), key(1, 2), key(2, 1)];
+        let taken_credits = keys.map(|key| TakenCredit { key, run: 1, day: Day(9), rest_cents: 0 }).into();
+        let mut sheet = Sheet { taken_credits, ..Sheet::default() };
+        while sheet.make_room(crate::rules::Moment::default()) {
+            assert!(keys.iter().all(|&key| !sheet.rests(None, Day(10)).allows(&(key, 1))));
+        }
+        assert_eq!(sheet.taken_credits.len(), 1);
+    }
+}

@@ -1,7 +1,6 @@
 //! What an office says for all its clients at once, beside sending their files.
 
 use anyhow::{Context, Result, bail, ensure};
-use gridlock_client::closed_runs;
 use gridlock_client::rules::Change;
 use gridlock_protocol::{Account, RunId};
 use jiff::civil::Date;
@@ -86,7 +85,7 @@ impl Paying {
         let network = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let sent = network.block_on(saving::save_showing(session, |_| {}));
         network.block_on(session.firm.client().keep_pace());
-        let closed = closed_runs(account.insert(sent?.account)).last();
+        let closed = session.firm.run_to_wait_for(account.insert(sent?.account))?;
         // Whether or not it has one of these bills, or servers would see which by the office's asking again.
         let waits = |run| format!("run {run} has closed, so pay nothing yet. Ask again once it is published");
         ensure!(closed.is_none(), Failure::new("waits_for_run", closed.map(waits).unwrap_or_default()));
