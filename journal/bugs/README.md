@@ -222,6 +222,14 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 
 ### Reading files
 
+- [An e-invoice's amount due was never checked](an-amount-due-was-never-checked.md)
+- [Runs paid what others collect](runs-paid-what-others-collect.md)
+- [An answer about "Paid: 0.00" held for "Paid: 1000.00"](an-answer-held-for-any-figure.md)
+- [A ninth instalment was dropped](a-ninth-instalment-was-dropped.md)
+- [In GnuCash, a loose payment passed for a setoff](a-loose-payment-passed-for-a-setoff.md)
+- [Tryton's own proposal paid nothing](trytons-own-proposal-paid-nothing.md)
+- [Unknown words in tables passed as debts](unknown-words-in-tables-passed-as-debts.md)
+- [An inbox and a fund's file took memory without a limit](an-inbox-was-held-in-memory.md)
 - [Two equal instalments were counted once](equal-instalments-counted-once.md)
 - [An answer about negative amounts turned the signs of other layouts](an-answer-about-signs-spread.md)
 - [A title's own words were not understood](a-titles-own-words-are-not-understood.md) (partly open)

@@ -28,5 +28,6 @@ A table is read by [the evidence in all of it](evidence-in-a-file.md), such as i
 - [A row that is not understood stops what it might lower](rows-that-may-be-anything.md)
 - [A term needs its unit](terms-need-their-unit.md)
 - [National e-invoices](national-e-invoices.md)
+- [Name what is understood, and let the rest wait](naming-what-is-understood.md)
 - [Setoffs that book themselves](ledgers.md)
 - [The connectors guess nothing, and lose nothing](connectors-guess-nothing.md)

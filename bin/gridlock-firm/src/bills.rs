@@ -126,7 +126,7 @@ pub fn remedy(why: NoFigure) -> String {
         }
         NoFigure::PaidBefore | NoFigure::Withdrawn => "If it is open and undisputed, `confirm` it by its number".into(),
         NoFigure::MissingMarks => "Check your bank account and your partners' notices, and `confirm` it by its number. If you have not sent it, run `confirm --all`".into(),
-        NoFigure::Collected => "If you are to transfer it all the same, `pay` it by its number, with --open".into(),
+        NoFigure::Collected => "If you are to transfer it all the same, `pay` it by its number, with --open, or answer the note that `check` gives".into(),
         NoFigure::CreditTaken => "Book the earlier payments, send your open invoices and make the proposal anew, or `pay` it by its number".into(),
         NoFigure::TooLate => "The next payment run can take it".into(),
     }

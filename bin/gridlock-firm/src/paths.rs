@@ -30,9 +30,10 @@ impl Paths {
     pub fn read_what_can_be(&self) -> (Given, Result<()>) {
         let mut given = Given::default();
         let mut all = Ok(());
+        let mut room = Source::KEPT_BYTES;
         for (path, side) in &self.0 {
             let is_a_folder = path.is_dir();
-            for source in gather(path, &mut all) {
+            for source in gather(path, &mut room, &mut all) {
                 match written(&source) {
                     Ok(time) => {
                         given.found.extend(is_a_folder.then(|| source.name.clone()));
@@ -89,14 +90,14 @@ fn folder_times(path: &Path) -> Vec<Timestamp> {
     own.into_iter().chain(within.flat_map(|it| folder_times(&it))).collect()
 }
 
-fn gather(path: &Path, all: &mut Result<()>) -> Vec<Source> {
-    Source::gather(path).unwrap_or_else(|error| {
+fn gather(path: &Path, room: &mut usize, all: &mut Result<()>) -> Vec<Source> {
+    Source::gather_within(path, room).unwrap_or_else(|error| {
         if all.is_ok() {
             *all = Err(error.into());
         }
         // Opening a pipe would wait for good, and a link to a folder may lead in a circle.
         let others = entries(path).into_iter().filter(|it| it.is_file() || (it.is_dir() && !it.is_symlink()));
-        others.flat_map(|path| gather(&path, all)).collect()
+        others.flat_map(|path| gather(&path, room, all)).collect()
     })
 }
 

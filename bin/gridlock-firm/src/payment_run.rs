@@ -95,9 +95,8 @@ impl Plan {
         let mut payees = payees::stored(&session.firm);
         payees.extend(import.payees.clone());
         let asked = if proposals.is_empty() { &given.sources } else { &proposals };
-        let mut files = Vec::from_iter(
-            asked.iter().filter(|_| request.due_by.is_none()).map(|it| Digest::of_bytes(&it.bytes)),
-        );
+        let mut files =
+            Vec::from_iter(asked.iter().filter(|_| request.due_by.is_none()).map(|it| Digest(it.hash())));
         files.sort();
         let hash = short(Digest::of("gridlock v4 payment run", &(request.due_by.map(day_of), files)));
         let sheet = session.firm.sheet()?;

@@ -3,7 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use gridlock_book::{FirmTag, ReferenceTag, Side};
 use gridlock_bookkeeping::{Circumstances, EvidenceKind, Import, Problem, Severity, Source, one_line};
 use gridlock_client::Firm;
@@ -11,6 +11,7 @@ use gridlock_client::rules::{self, Evidence, Export, Files, Key, Moment, Sightin
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::{Timestamp, tz::TimeZone};
 
+use crate::failure::Failure;
 use crate::session::{BRIEFLY, Session, is_an_export};
 
 /// Files, each with its time of writing.
@@ -35,8 +36,7 @@ impl Given {
     pub fn has_fingerprint(&self, fingerprint: Option<Digest>) -> bool {
         let time = |written| format!("{:?}", Some(std::time::SystemTime::from(written)));
         let files = self.sources.iter().zip(&self.written);
-        let files =
-            files.map(|(it, &written)| (&it.name, it.side, Digest::of_bytes(&it.bytes), time(written)));
+        let files = files.map(|(it, &written)| (&it.name, it.side, Digest(it.hash()), time(written)));
         fingerprint.is_some_and(|it| {
             it == self.fingerprint() || it == Digest::of("gridlock v1 watched files", &Vec::from_iter(files))
         })
@@ -65,7 +65,7 @@ impl Given {
             let name = it.name.rsplit(['/', '\\']).next();
             Digest::of(
                 "gridlock v2 watched file",
-                &(name, it.side, Digest::of_bytes(&it.bytes), written.as_millisecond()),
+                &(name, it.side, Digest(it.hash()), written.as_millisecond()),
             )
         })
     }
@@ -89,6 +89,10 @@ impl Session {
         let circumstances = Circumstances { today: Some(date_of(self.firm.now().day)), listed };
         let import = gridlock_bookkeeping::import_under(circumstances, sources, firm, &self.settings()?);
         view.into_inner().transpose()?;
+        // It must not pass for a file that is not understood, which would hold invoices back.
+        if let Some(finding) = import.findings.iter().find(|it| it.problem == Problem::Changed) {
+            bail!(Failure::new("file", finding.to_string()));
+        }
         Ok(import)
     }
 
@@ -143,6 +147,9 @@ pub fn files_at(
     for (file, side, firm, number) in &import.other_rows {
         exports[*file].iter_mut().for_each(|export| export.other_rows.push(key(*side, firm, number)));
     }
+    for (file, id, number) in &import.ordered {
+        exports[*file].iter_mut().for_each(|export| export.ordered.extend([key(Side::Payable, id, number)]));
+    }
     for (file, side, id) in &import.guessed {
         exports[*file].iter_mut().for_each(|export| export.guessed.extend([key(*side, id, "").account()]));
     }
@@ -157,8 +164,7 @@ pub fn files_at(
     }
     let unread = unread(given, import);
     let mut hashes = HashMap::new();
-    let mut hash =
-        |file: usize| *hashes.entry(file).or_insert_with(|| Digest::of_bytes(&given.sources[file].bytes));
+    let mut hash = |file: usize| *hashes.entry(file).or_insert_with(|| Digest(given.sources[file].hash()));
     let mut all = Vec::from_iter(import.evidence.iter().chain(&unread).map(|it| evidence(it, hash(it.file))));
     let kind = rules::EvidenceKind::PassedOver;
     all.extend(import.passed_over.iter().map(|it| Evidence { kind, ..evidence(it, hash(it.file)) }));
@@ -172,12 +178,8 @@ pub fn files_at(
             .iter()
             .map(|((side, id, number), it)| (key(*side, id, number), it.clone()))
             .collect(),
-        collected: import
-            .payees
-            .iter()
-            .filter(|it| it.1.is_collected)
-            .map(|((id, number), _)| key(Side::Payable, id, number))
-            .collect(),
+        collected: import.collected.iter().map(|(id, number)| key(Side::Payable, id, number)).collect(),
+        transfers: import.transfers.iter().map(|(id, number)| key(Side::Payable, id, number)).collect(),
         evidence: all,
         outside_due: import.outside.iter().map(crate::bills::due_day).min(),
         has_a_booking_row: import.booked_through.is_some(),
@@ -201,8 +203,8 @@ pub fn has_errors(export: &Export, import: &Import) -> bool {
 fn unread(given: &Given, import: &Import) -> Vec<gridlock_bookkeeping::Evidence> {
     let mut all = Vec::new();
     for (file, source) in given.sources.iter().enumerate() {
-        if import.files[file].is_unread() && !source.bytes.is_empty() {
-            let identity = format!("file {:?}", Digest::of_bytes(&source.bytes).0);
+        if import.files[file].is_unread() && !source.is_empty() {
+            let identity = format!("file {:?}", source.hash());
             let on = |side| {
                 gridlock_bookkeeping::Evidence::new(EvidenceKind::Unread, identity.clone(), side, file)
             };
@@ -229,6 +231,7 @@ fn evidence(it: &gridlock_bookkeeping::Evidence, file: Digest) -> Evidence {
             EvidenceKind::Payment => rules::EvidenceKind::Payment,
             EvidenceKind::Note => rules::EvidenceKind::Note,
             EvidenceKind::Unread => rules::EvidenceKind::Unread,
+            EvidenceKind::Unexplained => rules::EvidenceKind::Unexplained,
         },
         side: it.side,
         partner: it.counterparty.as_deref().map(FirmTag::of),
@@ -255,7 +258,7 @@ fn export(zone: &TimeZone, given: &Given, import: &Import, file: usize) -> Optio
     if !is_an_export(summary) {
         return None;
     }
-    let contents = Digest::of_bytes(&source.bytes);
+    let contents = Digest(source.hash());
     let id = Digest::of("gridlock v1 export", &(contents, source.side, given.written[file]));
     let end_of =
         |date: jiff::civil::Date| Some(date.to_zoned(zone.clone()).ok()?.end_of_day().ok()?.timestamp());

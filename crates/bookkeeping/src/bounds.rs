@@ -7,7 +7,7 @@ use crate::settings::key;
 /// The most that a file may hold, and that a workbook may unpack to.
 pub const MAX_FILE_BYTES: usize = 64 << 20;
 /// In one CSV file, or in all sheets of a workbook. Blank rows do not count.
-const MAX_ROWS: usize = 1 << 19;
+pub(crate) const MAX_ROWS: usize = 1 << 19;
 pub(crate) const MAX_CELLS: usize = 1 << 24;
 /// Of a cell or an element. One value, such as a heading, may be copied for every row.
 const MAX_VALUE_BYTES: usize = 200;

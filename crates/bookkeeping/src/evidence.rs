@@ -54,6 +54,8 @@ pub enum EvidenceKind {
     Note,
     /// An entry or a file that cannot be read, or a page that is missing.
     Unread,
+    /// An e-invoice whose amounts do not add up. It concerns only the invoice that it quotes, which is itself.
+    Unexplained,
 }
 
 impl Evidence {

@@ -60,6 +60,8 @@ pub enum Problem {
     TooBig,
     #[error("this file is a picture, or something else that is no list of invoices. Take it out")]
     NotText,
+    #[error("this file has changed or gone while the others were read. Try again")]
+    Changed,
     #[error("this file is empty. Export it again, or take it out")]
     Empty,
     #[error("this file is not the PDF or XML that its name says, or it is damaged")]
@@ -217,12 +219,17 @@ pub enum Problem {
         "the amount of invoice {0} was converted from another currency. Export it with the column for its own amount"
     )]
     Converted(String),
-    #[error("invoice {number} is to be paid to {payee}, not to the seller")]
-    Assigned { number: String, payee: String },
+    #[error("invoice {number} is to be paid to {payee}, not to the seller{}", unless_it_is_the_seller(question.as_deref()))]
+    Assigned { number: String, payee: String, question: Option<Box<Question>> },
+    #[error(
+        "invoice {number} does not add up: {why}. It takes part once you say what is open on it, on the page or with \
+         `gridlock firm confirm --counterparty ID --number NUMBER --open AMOUNT`, or once a list from your accounts has it"
+    )]
+    Unexplained { number: String, why: String },
     #[error(
         "the invoice says \"{value}\", so it may be paid already, or on a day that is not known. Take it from your \
-         accounts instead. If such invoices are open and payable at once, say so once, on the page or with \
-         `gridlock firm meaning e-invoices text \"{value}\" debt`",
+         accounts instead. If that seller's invoices with these words are open and payable at once, say so once, on the \
+         page or with `gridlock firm meaning e-invoices text \"{value}\" debt`",
         value = .0.value
     )]
     UnclearText(Question),
@@ -238,6 +245,12 @@ pub enum Problem {
     #[error("invoice {number} is \"{status}\"")]
     NotApproved { number: String, status: String },
 
+    #[error(
+        "no payment run pays this bill, since it has \"{value}\". If you pay such bills by one plain transfer, say so \
+         once, on the page or with `gridlock firm meaning {} means \"{value}\" debt`, and send again",
+        .0.among, value = .0.value
+    )]
+    UnclearMeans(Question),
     #[error("nothing is open on invoice {0}")]
     Settled(String),
     #[error("\"{0}\" is not a member")]
@@ -280,6 +293,16 @@ pub enum Problem {
     PaymentsUnknown,
 }
 
+fn unless_it_is_the_seller(question: Option<&Question>) -> String {
+    let advice = |it: &Question| {
+        format!(
+            ". If that is the seller, say so once, on the page or with `gridlock firm meaning e-invoices payee \"{}\" debt`",
+            it.value
+        )
+    };
+    question.map(advice).unwrap_or_default()
+}
+
 impl From<TooBig> for Problem {
     fn from(_: TooBig) -> Self {
         Self::TooBig
@@ -307,6 +330,7 @@ impl Problem {
             | Self::UnknownDates(question)
             | Self::UnclearSeries(question)
             | Self::UnclearText(question) => Some(question),
+            Self::Assigned { question, .. } => question.as_deref(),
             _ => None,
         }
     }
@@ -324,6 +348,7 @@ impl Problem {
             | Self::Pdf
             | Self::TwoInvoices
             | Self::Damaged
+            | Self::Changed
             | Self::NotText
             | Self::Signed
             | Self::NotAnEInvoice(_) => ("unsupported_file", Error),
@@ -369,6 +394,8 @@ impl Problem {
             }
             Self::Assigned { .. } => ("assigned", LeftOut),
             Self::UnclearText(_) => ("unclear_text", LeftOut),
+            Self::Unexplained { .. } => ("unexplained_amount", LeftOut),
+            Self::UnclearMeans(_) => ("unclear_means", Note),
             Self::UnclearSeries(_) => ("unclear_series", Warning),
             Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),
             Self::NotApproved { .. } => ("not_approved", LeftOut),

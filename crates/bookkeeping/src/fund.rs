@@ -5,9 +5,10 @@ use std::collections::HashSet;
 use gridlock_book::{Invoice, MAX_AMOUNT_CENTS, normalise_firm_id};
 
 use crate::Money;
-use crate::bounds::value;
+use crate::bounds::{MAX_ROWS, value};
 use crate::markup::cell;
 use crate::money::{DecimalMark, parse_amount};
+use crate::table::is_of_sums;
 
 /// The last column may be left out.
 const HEADER: [&str; 6] =
@@ -59,16 +60,32 @@ impl FundAccount {
                 problem: "it has no line end, so the file may be cut short".into(),
             });
         }
+        if file.split(|byte| b"\r\n".contains(byte)).filter(|it| !it.is_empty()).nth(MAX_ROWS + 1).is_some() {
+            return Err(FundFileError { line: 1, problem: format!("it has more than {MAX_ROWS} rows") });
+        }
         let mut users = HashSet::new();
+        // Of the rows so far: how many they are, and the sums of their totals.
+        let (mut rows, mut sums) = (0, [0; 3]);
         let line_at = |position: Option<&csv::Position>| position.map_or(0, csv::Position::line);
         let account = |record: csv::Result<csv::StringRecord>| {
             let record = record.map_err(|error| FundFileError {
                 line: line_at(error.position()),
                 problem: "it must have a cell for each column, in UTF-8".into(),
             })?;
-            let once = |it: Self| match users.insert(it.user.clone()) {
-                true => Ok(it),
-                false => Err(format!("{} is listed twice", it.user)),
+            let once = |it: Self| {
+                let totals = [it.paid_in_cents.into(), it.asked_cents.into(), i128::from(it.posted_cents)];
+                // Under any label. A firm's id has digits.
+                let adds_up =
+                    rows > 1 && totals == sums && totals != [0; 3] && !it.user.contains(char::is_numeric);
+                if adds_up || record[0].split_whitespace().any(is_of_sums) {
+                    return Err(format!("{:?} is a row of sums. Take it out", value(&record[0])));
+                }
+                rows += usize::from(totals != [0; 3]);
+                sums = [0, 1, 2].map(|at| sums[at] + totals[at]);
+                match users.insert(it.user.clone()) {
+                    true => Ok(it),
+                    false => Err(format!("{} is listed twice", it.user)),
+                }
             };
             Self::of(&record)
                 .and_then(once)
@@ -158,6 +175,9 @@ mod tests {
             ("A,1,-1,0,0\n", "line 2: total_asked_for is below zero"),
             ("A,1,0,0,99999999999\n", "line 2: accept_up_to is above 10,995,116,277.75"),
             ("A,1,0,0,0\na,2,0,0,0\n", "line 3: A is listed twice"),
+            ("A1,1,0,0,0\nTotal,1,0,0,0\n", "line 3: \"Total\" is a row of sums. Take it out"),
+            ("A1,1,0,0,5\nA2,2,1,0,5\nKopā,3,1,0,0\n", "line 4: \"Kopā\" is a row of sums. Take it out"),
+            (&"A,1,0,0,0\n".repeat(MAX_ROWS + 1), "line 1: it has more than 524288 rows"),
             ("-,1,0,0,0\n", "line 2: \"-\" is no firm's id"),
             ("A,1,0,0\n", "line 2: it must have a cell for each column, in UTF-8"),
             ("A,1,0,0,20", "line 2: it has no line end, so the file may be cut short"),

@@ -55,7 +55,8 @@ pub struct Import {
     /// The bank entries whose party need not be their payee, such as a payment service. Each may pay any firm of whose
     /// invoice setoffs have left just its amount.
     pub passed_over: Vec<Evidence>,
-    /// The invoices in these files that a credit note or a correction names. None of them is among the items.
+    /// The invoices in these files that wait for their open amount, since a credit note or a correction names them, or
+    /// they do not add up. None of them is among the items.
     pub amended: Vec<Item>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
@@ -77,6 +78,12 @@ pub struct Import {
     pub references: Vec<((Side, String, String), String)>,
     /// How each bill with an e-invoice asks to be paid, by its firm and number. Both are normalised.
     pub payees: BTreeMap<(String, String), crate::Payee>,
+    /// Likewise the bills for which any file names anything but a plain transfer to the seller. No payment run pays them.
+    pub collected: BTreeSet<(String, String)>,
+    /// Likewise those with a means that the firm has said is one.
+    pub transfers: BTreeSet<(String, String)>,
+    /// The file's place, the firm and the number of each bill with the status `payment ordered`.
+    pub ordered: BTreeSet<(usize, String, String)>,
     /// The ledgers' unallocated credits and payments.
     pub credits: Vec<crate::Credit>,
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
@@ -197,8 +204,17 @@ impl Import {
 
     /// The types, statuses and signs that need an answer, and how many documents wait for each.
     pub fn questions(&self) -> Vec<(&Question, usize)> {
+        self.count_each(Problem::question)
+    }
+
+    /// Likewise the means of payment that are not understood. Their bills are sent, and only payment runs need an answer.
+    pub fn unclear_means(&self) -> Vec<(&Question, usize)> {
+        self.count_each(|it| if let Problem::UnclearMeans(question) = it { Some(question) } else { None })
+    }
+
+    fn count_each(&self, question: fn(&Problem) -> Option<&Question>) -> Vec<(&Question, usize)> {
         let mut counts = BTreeMap::new();
-        for question in self.findings.iter().filter_map(|it| it.problem.question()) {
+        for question in self.findings.iter().filter_map(|it| question(&it.problem)) {
             *counts.entry(question).or_default() += 1;
         }
         counts.into_iter().collect()

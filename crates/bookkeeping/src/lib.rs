@@ -2,7 +2,7 @@
 //! the statements that it books. It reads CSV and XLSX exports, and e-invoices in the two syntaxes of EN 16931
 //! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD), or in FatturaPA, KSeF, Facturae or e-SLOG.
 //! Credit notes and bank statements in camt.053 become [`Evidence`].
-//! It writes CSV, JSON, HTML, camt.053 and OFX, and reads and writes payment runs in pain.001. It uses no cryptography and no network.
+//! It writes CSV, JSON, HTML, camt.053 and OFX, and reads and writes payment runs in pain.001. It uses no keys and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more
 //! than the file does. One review then decides, by the same rules for all formats, which records

@@ -5,6 +5,7 @@ use std::fmt;
 use gridlock_book::Side;
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::value;
 use crate::settings::key;
 use crate::words::{WordList, words};
 
@@ -20,9 +21,11 @@ pub(crate) static CREDIT_TYPES: WordList = WordList::new("CREDIT REFUND DOBROPIS
 static OTHER_TYPES: WordList = WordList::new("PAYMENT PMT JOURNAL DEPOSIT CHECK CHEQUE EXPENSE");
 /// The status of a row that counts in its account, and is held back.
 pub(crate) const MAY_BE_PAID: &str = "MAYBEPAID";
+/// That of a bill whose payment its ledger has ordered. It is in the book, and only a proposal or a table pays it.
+pub(crate) const ORDERED: &str = "PAYMENTORDERED";
 /// Statuses of an invoice that is owed.
 static OWED: WordList = WordList::new(
-    "MAYBEPAID NOTPAID PARTIALLYPAID OPEN UNPAID OUTSTANDING DUE OVERDUE AUTHORISED AUTHORIZED APPROVED POSTED SENT AWAITINGPAYMENT PARTIAL \
+    "MAYBEPAID PAYMENTORDERED NOTPAID PARTIALLYPAID OPEN UNPAID OUTSTANDING DUE OVERDUE AUTHORISED AUTHORIZED APPROVED POSTED SENT AWAITINGPAYMENT PARTIAL \
      OFFEN UNBEZAHLT TEILBEZAHLT FALLIG UBERFALLIG GEBUCHT COMPTABILISE COMPTABILISEE OUVERT OUVERTE IMPAYE IMPAYEE \
      APAYER ENRETARD ECHUE APERTA DAPAGARE SCADUTA CONFERMATA ABIERTA PENDIENTE VENCIDA PUBLICADO CONTABILIZADA \
      OPENSTAAND GEBOEKT TEBETALEN OBETALD UBETALT NEUHRAZENO NEUHRADENE NIEZAPŁACONA NIEROZLICZONY NEPLACANO NEPLACENO",
@@ -39,6 +42,12 @@ static PAID: WordList = WordList::new(
 /// Means of payment.
 pub(crate) static MEANS: WordList = WordList::new(
     "CHEQUE CHECK CHQ SCHECK ASSEGNO BACS TRANSFER UBERWEISUNG UEBERWEISUNG VIREMENT BONIFICO TRANSFERENCIA PRZELEW",
+);
+/// Parts of the words for a direct debit.
+pub(crate) static DEBITS: WordList = WordList::new(
+    "DIRECTDEBIT AUTOPAY LASTSCHRIFT BANKEINZUG EINGEZOGEN EINZIEHEN ABBUCH ABGEBUCHT MANDATSREF PRELEVEMENT PRELEVE \
+     DOMICILIA ADDEBITODIRETTO ADDEBITOSEPA INCASSO AUTOGIRO BETALINGSSERVICE SUORAVELOITUS INKASO POLECENIEZAPŁATY \
+     POLECENIEMZAPŁATY POLECENIAZAPŁATY TRAJNIK DIREKTNAOBREMENITEV DIREKTNOOBREMENITVIJO DIREKTNABREMENITEV",
 );
 /// As in `Overdue by 3 days`.
 static WHEN: WordList = WordList::new("IN BY ON DAY DAYS TODAY TOMORROW SEIT AM TAG TAGE TAGEN HEUTE");
@@ -132,6 +141,14 @@ pub(crate) fn says_ended_or_how_paid(note: &str) -> Option<String> {
     })
 }
 
+/// What follows it is not so, or not yet, or is of something else.
+pub(crate) fn is_negation(word: &str) -> bool {
+    static CONDITIONS: WordList = WordList::new(
+        "BE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER WIRD SERA SER SARA VERRA ESSERE BO BITI ETRE MOET CARRIAGE FREIGHT DUTY PORT",
+    );
+    NOT.has(word) || PARTLY.has(word) || CONDITIONS.has(word)
+}
+
 fn words_up_to_an_ending(text: &str, is_a_further_one: impl Fn(&str) -> bool) -> Option<String> {
     /// Further on, it is part of a description, unless it speaks of a payment.
     const FIRST_WORDS: usize = 2;
@@ -143,14 +160,9 @@ fn words_up_to_an_ending(text: &str, is_a_further_one: impl Fn(&str) -> bool) ->
     static HOW_OR_WHEN: WordList = WordList::new(
         "ON BY IN VIA WITH AM PER MIT LE PAR EN IL EL CON POR MEDIANTE TRAMITE OP MET S Z DNE DNIA",
     );
-    /// What follows these is not so, or not yet, or is of something else.
-    static CONDITIONS: WordList = WordList::new(
-        "BE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER WIRD SERA SER SARA VERRA ESSERE BO BITI ETRE MOET CARRIAGE FREIGHT DUTY PORT",
-    );
     if UNOWED.has(text) || text.eq_ignore_ascii_case("cancel") {
         return Some(text.to_owned());
     }
-    let is_negation = |word: &str| NOT.has(word) || PARTLY.has(word) || CONDITIONS.has(word);
     let mut said = Vec::new();
     for clause in text.split([',', ';']).map(words) {
         for (at, word) in clause.iter().enumerate().take_while(|(_, it)| !is_negation(it)) {
@@ -241,6 +253,10 @@ impl Question {
     pub const MARKS: &str = "marks";
     /// The column that stands for an e-invoice's words. It is a debt if it is open all the same, and payable at once.
     pub const TEXT: &str = "text";
+    /// The column that stands for a bill's means of payment. It is a debt if the firm pays such a bill by one transfer.
+    pub const MEANS: &str = "means";
+    /// The column that stands for an e-invoice's payee. It is a debt if that is the seller itself.
+    pub const PAYEE: &str = "payee";
     /// The column that stands for the letters in a row's number, such as `CN`. If they mark no debt, they mark a credit.
     pub const SERIES: &str = "series";
 
@@ -263,6 +279,19 @@ impl Question {
 
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {
         Self { among: among.into(), column: column.to_owned(), value: value.to_owned() }
+    }
+
+    /// The words keep their figures, and lose what a shell would act on.
+    pub(crate) fn of_words(among: impl Into<Scope>, column: &str, words: &str) -> Self {
+        let words = words.replace(|c: char| !c.is_alphanumeric() && !".,:/+-".contains(c), " ");
+        let words = Vec::from_iter(words.split_whitespace()).join(" ");
+        let mut shown = value(&words).into_owned();
+        if shown != words {
+            // FNV-1a. What is cut off must count too.
+            let step = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+            shown += &format!(" {:016x}", words.bytes().fold(0xcbf2_9ce4_8422_2325, step));
+        }
+        Self::new(among, column, &shown)
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {

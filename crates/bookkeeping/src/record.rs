@@ -7,7 +7,8 @@ use jiff::civil::Date;
 
 use crate::bank::camt::Message;
 use crate::evidence::Sighting;
-use crate::{Preview, Problem};
+use crate::meaning::Meaning;
+use crate::{Preview, Problem, Question, Settings};
 
 /// What makes two records the same invoice: side, counterparty and number, all normalised.
 pub(crate) type Identity = (Side, String, String);
@@ -61,7 +62,7 @@ pub(crate) struct Clues {
     pub names: Vec<String>,
     pub accounts: Vec<String>,
     pub references: Vec<String>,
-    /// The seller takes the money by direct debit.
+    /// It is not known to be paid by a plain transfer. See [`Way`].
     pub is_collected: bool,
 }
 
@@ -91,6 +92,36 @@ pub(crate) struct Record {
     pub follows: Vec<String>,
     /// What an e-invoice has taken off its amount as paid or allocated.
     pub prepaid_cents: i64,
+    /// What does not add up in an e-invoice. Its amount is then only the most that may be open.
+    pub unexplained: Option<String>,
+    pub way: Way,
+}
+
+/// How a bill is paid. A payment run pays only a plain transfer to the seller's own account.
+#[derive(Clone)]
+pub(crate) enum Way {
+    /// Nothing speaks against that.
+    Transfer,
+    /// The firm has said that it makes one all the same.
+    Answered,
+    /// By a transfer that the ledger has ordered already.
+    Ordered,
+    /// With the question whose answer may change that, if there is one.
+    Other(Option<Question>),
+}
+
+impl Way {
+    /// Of a bill with these signs of another way, each as the question about it.
+    pub fn of(signs: impl IntoIterator<Item = Question>, settings: &Settings) -> Self {
+        let mut way = Self::Transfer;
+        for question in signs {
+            match settings.meaning(&question) {
+                Some(Meaning::Debt) => way = Self::Answered,
+                answer => return Self::Other(answer.is_none().then_some(question)),
+            }
+        }
+        way
+    }
 }
 
 impl Record {

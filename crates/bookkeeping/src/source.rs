@@ -9,7 +9,7 @@ use std::{fs, io};
 use gridlock_book::Side;
 use jiff::civil::Date;
 
-use crate::bank::camt;
+use crate::bank::{camt, pain};
 use crate::record::Reading;
 use crate::table::Row;
 use crate::{MAX_FILE_BYTES, Problem, Settings, einvoice, encoding, one_line, pdf, table, workbook, xml};
@@ -52,6 +52,14 @@ fn is_the_systems(name: &str) -> bool {
     HIDDEN_NAMES.contains(&name) || name.starts_with("~$")
 }
 
+/// One byte more than a file may have shows that it is too large.
+fn read_bounded(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    fs::File::open(path)?.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+    bytes.shrink_to_fit();
+    Ok(bytes)
+}
+
 fn read_xml(text: &str, currency: &str, settings: &Settings) -> Reading {
     match xml::parse(text) {
         Ok(document) => {
@@ -68,8 +76,10 @@ fn read_xml(text: &str, currency: &str, settings: &Settings) -> Reading {
 pub struct Source {
     /// What to call it in findings.
     pub name: String,
-    /// Its content.
+    /// Its content, unless that was [left on the disk](Self::gather_within).
     pub bytes: Vec<u8>,
+    /// Then, where it is and its hash.
+    pub on_disk: Option<(PathBuf, [u8; 32])>,
     /// What the user says that it holds. This counts wherever a row does not name its own side.
     pub side: Option<Side>,
 }
@@ -92,9 +102,22 @@ pub struct SourceError {
 }
 
 impl Source {
+    /// So much of a firm's files is kept in memory. The rest is read again, one file at a time.
+    pub const KEPT_BYTES: usize = 32 << 20;
+
     /// A file that is already in memory.
     pub fn new(name: impl Into<String>, bytes: Vec<u8>) -> Self {
-        Self { name: name.into(), bytes, side: None }
+        Self { name: name.into(), bytes, on_disk: None, side: None }
+    }
+
+    /// The BLAKE3 of its content.
+    pub fn hash(&self) -> [u8; 32] {
+        self.on_disk.as_ref().map_or_else(|| blake3::hash(&self.bytes).into(), |it| it.1)
+    }
+
+    /// Whether it has no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty() && self.on_disk.is_none()
     }
 
     /// Whether a name is that of a PDF or of XML, signed or not. Such a file is no list of open items.
@@ -111,16 +134,27 @@ impl Source {
 
     /// A file, or every file in a folder and below it that is not hidden, in order of name.
     pub fn gather(path: &Path) -> Result<Vec<Self>, SourceError> {
+        Self::gather_within(path, &mut { usize::MAX })
+    }
+
+    /// The same, for an import. Those for which there is no `room` left, in bytes, stay on the disk.
+    pub fn gather_within(path: &Path, room: &mut usize) -> Result<Vec<Self>, SourceError> {
         let failed = |source| SourceError { path: path.to_owned(), source };
         // A shell gives these for `inbox/*`.
         if path.file_name().is_some_and(|name| is_the_systems(&name.to_string_lossy().to_lowercase())) {
             return Ok(Vec::new());
         } else if !path.is_dir() {
-            // One byte more shows that it is too large.
-            let mut bytes = Vec::new();
-            let file = fs::File::open(path).map_err(failed)?;
-            file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes).map_err(failed)?;
-            return Ok(vec![Self::new(path.display().to_string(), bytes)]);
+            let source = Self::new(path.display().to_string(), read_bounded(path).map_err(failed)?);
+            // A pipe can be read only once, and a proposal is not imported.
+            if source.bytes.len() <= *room || !path.is_file() || pain::is_meant(&source.bytes) {
+                *room = room.saturating_sub(source.bytes.len());
+                return Ok(vec![source]);
+            }
+            return Ok(vec![Self {
+                on_disk: Some((path.to_owned(), source.hash())),
+                bytes: Vec::new(),
+                ..source
+            }]);
         }
         let mut entries =
             fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(failed)?;
@@ -133,7 +167,7 @@ impl Source {
             if path.exists() && !path.is_file() && !path.is_dir() {
                 return Err(SourceError { path, source: io::Error::other("it is not a file") });
             }
-            sources.extend(Self::gather(&path)?);
+            sources.extend(Self::gather_within(&path, room)?);
         }
         Ok(sources)
     }
@@ -145,6 +179,13 @@ impl Source {
         today: Option<Date>,
         settings: &Settings,
     ) -> Vec<(String, Reading)> {
+        if let Some((path, hash)) = &self.on_disk {
+            let again = read_bounded(path).map(|it| Self { side: self.side, ..Self::new(&self.name, it) });
+            return match again.ok().filter(|it| it.hash() == *hash) {
+                Some(source) => source.read(currency, today, settings),
+                None => vec![(self.name.clone(), Reading::failed(1, Problem::Changed))],
+            };
+        }
         // A library that panics over one file must not end a program that runs unattended. WebAssembly cannot unwind,
         // so the page first tries each file in a spare copy of its program.
         catch_unwind(|| self.read_parts(currency, today, settings))

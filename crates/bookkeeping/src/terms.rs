@@ -1,10 +1,10 @@
-//! What an e-invoice says only in words: when it is due (BT-20), and that it is paid.
+//! What an e-invoice says only in words: when it is due (BT-20), and that it is paid or collected.
 
 use jiff::Span;
 use jiff::civil::Date;
 
 use crate::date::dates_in;
-use crate::meaning::{says_ended, says_paid};
+use crate::meaning::{DEBITS, says_ended, says_paid};
 use crate::money::CODES;
 use crate::settings::key;
 use crate::words::{WordList, words};
@@ -126,14 +126,34 @@ fn number(word: &str) -> Option<i32> {
     word.parse().ok().filter(|it| (0..=MAX_DAYS).contains(it)).or_else(spelt)
 }
 
-/// The words of a note which say that nothing is left to pay.
-pub(crate) fn saying_paid(note: &str) -> Option<String> {
+/// The sentences of a note which say that nothing is left to pay.
+pub(crate) fn saying_paid(note: &str) -> impl Iterator<Item = &str> {
     static PHRASES: WordList = WordList::new(
         "PAYMENTRECEIVED RECEIVEDWITHTHANKS DONOTPAY DANKENDERHALTEN BETRAGERHALTEN ZAHLUNGERHALTEN NICHTUBERWEISEN \
          PAIEMENTRECU NEPASPAYER NEPLATTE NIETBETALEN",
     );
-    note.split(['.', '!', ':', '#']).find_map(|sentence| {
-        let said = says_ended(sentence).filter(|it| words(it).iter().any(|word| says_paid(word)));
-        said.or_else(|| PHRASES.is_in(sentence).then(|| words(sentence).join(" ")))
+    let says_so = |clause: &str| {
+        says_ended(clause).is_some_and(|it| words(&it).iter().any(|word| says_paid(word)))
+            || PHRASES.is_in(clause)
+    };
+    sentences(note).filter(move |it| it.split(['.', ':']).any(says_so))
+}
+
+/// Those which speak of a direct debit.
+pub(crate) fn saying_collected(note: &str) -> impl Iterator<Item = &str> {
+    sentences(note).filter(|it| DEBITS.is_in(it))
+}
+
+/// A point ends one only before a space and a capital, so that a figure stays with its words.
+fn sentences(note: &str) -> impl Iterator<Item = &str> {
+    let begins_one = |rest: &str| {
+        let word = rest.split_whitespace().next().unwrap_or_default();
+        rest.starts_with(' ') && word.starts_with(char::is_uppercase) && !CODES.has_exactly(word)
+    };
+    note.split(['!', '#']).flat_map(move |part| {
+        let ends = part.match_indices('.').map(|(at, _)| at + 1).filter(move |&end| begins_one(&part[end..]));
+        ends.chain([part.len()]).scan(0, move |start, end| {
+            Some(part[std::mem::replace(start, end)..end].trim().trim_end_matches('.'))
+        })
     })
 }

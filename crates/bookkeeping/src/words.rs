@@ -112,6 +112,16 @@ pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     !key(one).is_empty() && (key(one) == key(other) || adds_a_form(one, other) || adds_a_form(other, one))
 }
 
+/// The same, for a person whose surname may come first.
+pub(crate) fn is_same_name_in_any_order(one: &str, other: &str) -> bool {
+    let sorted = |name: &str| {
+        let mut words = Vec::from_iter(name.split([' ', ',']).map(key).filter(|it| !it.is_empty()));
+        words.sort();
+        words
+    };
+    is_same_name(one, other) || (!key(one).is_empty() && sorted(one) == sorted(other))
+}
+
 /// What stands in a field that has nothing to say.
 pub(crate) fn is_filler(text: &str) -> bool {
     static FILLERS: WordList =

@@ -41,7 +41,8 @@ fn stopped_in(found: &Import) -> [Vec<usize>; 2] {
 fn bills() -> impl Iterator<Item = String> {
     BILLS.into_iter().map(|values| {
         let old = ["Brandt &amp; Sons Packaging", "DE 855 555 555", "P-2026-118", "647.9", "2026-12-10"];
-        old.into_iter().zip(values).fold(UBL.to_owned(), |xml, (old, new)| xml.replace(old, new))
+        let unpaid = UBL.replace("747.9", "647.9").replace(">100</cbc:Prepaid", ">0</cbc:Prepaid");
+        old.into_iter().zip(values).fold(unpaid, |xml, (old, new)| xml.replace(old, new))
     })
 }
 

@@ -135,10 +135,9 @@ fn past_days_under_date_may_be_due_dates_if_they_follow_those_of_issue() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a sentence in unlisted words is passed over")]
 fn a_sentence_in_any_language_may_say_that_a_row_is_paid() {
     let found = read(&settings(), &file(["Notes", "", "hoidettu käteisellä viime viikolla", ""]));
-    assert_ne!(found, "123", "known bug: a sentence in unlisted words is passed over");
+    assert_ne!(found, "123");
 }
 
 #[test]
@@ -155,4 +154,40 @@ fn a_note_may_say_how_a_row_was_paid() {
     let answered = answered(&file(["Notes", "", "Cheque 100234", ""]), "Cheque");
     assert_eq!(read(&answered, "Cheque 100235"), "13");
     assert_eq!(self::read(&settings(), &file(["Cheque no", "", "100234", ""])), "13?");
+}
+
+#[test]
+fn a_means_or_terms_that_may_be_a_payment_are_asked_about() {
+    for (header, usual, other) in [
+        ("Payment method", "Bank transfer", "Cash"),
+        ("Zahlungsart", "Lastschrift", "Gutschein"),
+        ("Forma úhrady", "príkazom", "v hotovosti"),
+        ("Payment terms", "Net 30", "Prepaid"),
+        ("Zahlungsbedingung", "sofort", "100% Vorkasse"),
+        ("Withholding tax", "", "2.00"),
+    ] {
+        assert_eq!(read(&settings(), &file([header, usual, usual, usual])), "123", "{header}");
+        assert_eq!(read(&settings(), &file([header, usual, other, usual])), "13?", "{header}");
+    }
+}
+
+#[test]
+fn a_row_is_paid_by_a_run_only_if_its_means_is_a_transfer() {
+    for (header, transfer, other) in [
+        ("Payment method", "SEPA credit transfer", "Direct debit"),
+        ("Payment method", "", "Cheque"),
+        ("Lastschrift", "nein", "ja"),
+        ("Payment terms", "30 days", "30 days by direct debit"),
+    ] {
+        let import = imported(&settings(), &file([header, transfer, other, transfer]));
+        assert_eq!(Vec::from_iter(import.collected.iter().map(|it| &*it.1)), ["2"], "{header}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a description in unlisted words is passed over")]
+fn a_description_in_any_language_may_say_that_a_row_is_paid() {
+    let found =
+        read(&settings(), &file(["Description", "Jauhot", "hoidettu käteisellä viime viikolla", "Maito"]));
+    assert_ne!(found, "123", "known bug: a description in unlisted words is passed over");
 }

@@ -241,7 +241,7 @@ fn a_row_whose_number_calls_it_something_else_is_no_debt() {
         assert_eq!(numbered(number), (1, 400), "{number}");
     }
     for number in
-        ["Invoice 7", "TOTAL-7", "CNC-7", "CREDITO7", "Miete 01/2027", "Abschlagszahlung 2", "Deposit 1"]
+        ["Invoice 7", "TOTAL-7", "RE-7", "CREDITO7", "Miete 01/2027", "Abschlagszahlung 2", "Deposit 1"]
     {
         assert_eq!(numbered(number), (2, 0), "{number}");
     }
@@ -271,7 +271,15 @@ fn a_row_in_a_series_of_credits_lowers_its_account_until_the_firm_calls_that_deb
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit in an unlisted series is read as a debt")]
 fn a_credit_is_no_debt_whatever_its_number_calls_it() {
-    assert_eq!(numbered("HY-7"), (1, 400), "known bug: a credit in an unlisted series is read as a debt");
+    let of_one_series = answered("Firm,Ref,Amount\nMill,CNC-6,9.00\nMill,CNC-7,4.00", &[]);
+    assert_eq!((of_one_series.items.len(), of_one_series.questions().len()), (2, 0));
+    assert_eq!(numbered("HY-7"), (1, 400));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit in its account's only series is read as a debt")]
+fn a_lone_credit_is_no_debt_whatever_its_series() {
+    let import = answered("Firm,Ref,Amount\nMill,HY-7,4.00", &[]);
+    assert!(import.items.is_empty(), "known bug: a credit in its account's only series is read as a debt");
 }

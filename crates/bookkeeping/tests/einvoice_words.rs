@@ -121,3 +121,59 @@ fn a_national_format_is_refused_by_its_name() {
         assert!(problem.code() == "unsupported_file" && problem.to_string().contains(space), "{problem}");
     }
 }
+
+#[test]
+fn an_answer_holds_for_its_seller_and_its_whole_sentence() {
+    let noted = |text: &str| invoice(&format!("<DueDate>2027-02-04</DueDate><Note>Thank you. {text}</Note>"));
+    let long = |end| format!("Paid: {}{end}", "and so on ".repeat(30));
+    for (first, second) in
+        [("Paid: 0.00 EUR".into(), "Paid: 1000.00 EUR".into()), (long("0.00"), long("9.00"))]
+    {
+        let (first, second, mut settings): (String, String, _) = (first, second, Settings::default());
+        settings.set_meaning(imported(&noted(&first), &settings).questions()[0].0.clone(), Some(true));
+        let offers = |file: &str| imported(file, &settings).items.len();
+        assert_eq!(offers(&noted(&first)), 1);
+        assert_eq!(offers(&noted(&second)), 0);
+        assert_eq!(offers(&noted(&format!("{first}. Already paid"))), 0);
+        assert_eq!(offers(&noted(&first).replace("DE811111113", "DE822222228")), 0);
+    }
+}
+
+#[test]
+fn the_amount_due_is_the_total_less_what_is_understood() {
+    let offers = |totals: &str, more: &str| {
+        let total = format!("<TaxInclusiveAmount>10.00</TaxInclusiveAmount>{totals}<PayableAmount>");
+        let import = imported(&invoice(more).replace("<PayableAmount>", &total), &Settings::default());
+        assert_eq!(import.items.len() + import.amended.len(), 1);
+        import.items.len() == 1
+    };
+    let prepaid = "<PrepaidAmount>1.00</PrepaidAmount>";
+    let withheld = "<WithholdingTaxTotal><TaxAmount>1.00</TaxAmount></WithholdingTaxTotal>";
+    assert!(offers(prepaid, "") && offers("", withheld));
+    assert!(
+        !offers("", "") && !offers(prepaid, withheld) && !offers("<PrepaidAmount>4.00</PrepaidAmount>", "")
+    );
+    assert!(!offers(prepaid, "<PrepaidPayment><PaidAmount>4.00</PaidAmount></PrepaidPayment>"));
+    assert!(!offers(prepaid, "<PaymentTerms><Amount>4.00</Amount></PaymentTerms>"));
+    assert!(!offers(prepaid, "<UBLExtensions><RetentionAmount>4.00</RetentionAmount></UBLExtensions>"));
+}
+
+#[test]
+fn any_means_but_a_transfer_keeps_a_bill_out_of_runs_until_the_firm_answers() {
+    let means = |code, more| {
+        format!("<PaymentMeans><PaymentMeansCode>{code}</PaymentMeansCode>{more}</PaymentMeans>")
+    };
+    assert!(imported(&invoice(&means("58", "")), &Settings::default()).collected.is_empty());
+    for more in [
+        means("ZZZ", ""),
+        means("58", "<PaymentMandate><ID>M-7</ID></PaymentMandate>"),
+        terms("In 10 Tagen per SEPA-Lastschrift"),
+    ] {
+        let (file, mut settings) = (invoice(&more), Settings::default());
+        let import = imported(&file, &settings);
+        assert_eq!((import.items.len(), import.collected.len()), (1, 1), "{more}");
+        settings.set_meaning(import.unclear_means()[0].0.clone(), Some(true));
+        assert!(imported(&file, &settings).collected.is_empty(), "{more}");
+        assert_eq!(imported(&file.replace("DE811111113", "DE822222228"), &settings).collected.len(), 1);
+    }
+}

@@ -407,10 +407,9 @@ fn a_project_that_is_known_as_one_firms_is_asked_about_under_another() {
 fn equal_parts_of_a_bill_do_not_count_once_without_a_word() {
     let parts = "Firm,Ref,Centre,Open\nMill,1,Shop,5.00\nMill,01,Van,5.00";
     let totalled = format!("{parts}\nTotal,,,10.00");
-    all_give(
-        "unknown_meaning, unknown_meaning",
-        [parts, &totalled, "Firm,Ref,Open\nShop,,\nMill,1,5.00\nVan,,\nMill,1,5.00"],
-    );
+    all_give("unknown_meaning, unknown_meaning", [parts, &totalled]);
+    // Each row has a question about the headings too.
+    all_give(&["unknown_meaning"; 4].join(", "), ["Firm,Ref,Open\nShop,,\nMill,1,5.00\nVan,,\nMill,1,5.00"]);
     all_give(
         "conflict, conflict",
         ["Firm,Ref,Open\nMill,1,5.00\nMill,1,5.00\nTotal,,10.00", &report("Mill/1/1/Total Mill,,,2.00\nx")],
@@ -738,7 +737,7 @@ fn what_cannot_be_a_due_date_is_not_asked_about() {
     let with = |(header, cell)| format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}");
     let others = [
         ("Invoice date", "13/01/2027"),
-        ("Fecha", "13/01/2027"),
+        ("Fecha factura", "13/01/2027"),
         ("Posting date", "2027-01-13"),
         ("Date,Shipped", "13/01/2027,11/01/2027"),
         ("Postcode", "46400"),

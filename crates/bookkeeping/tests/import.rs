@@ -534,3 +534,20 @@ fn an_einvoice_that_a_later_one_names_is_left_out() {
         assert_eq!(import.evidence[0].numbers, ["P2026-118"]);
     }
 }
+
+#[test]
+fn files_beyond_the_room_are_read_from_the_disk_and_must_not_change() {
+    let folder = tempfile::tempdir().unwrap();
+    let list = |number| format!("side,counterparty,number,amount\npayable,DE811111113,{number},9.00\n");
+    (1..=3).for_each(|it| std::fs::write(folder.path().join(format!("{it}.csv")), list(it)).unwrap());
+    let sources = Source::gather_within(folder.path(), &mut list(1).len()).unwrap();
+    assert_eq!(Vec::from_iter(sources.iter().map(|it| it.bytes.is_empty())), [false, true, true]);
+    assert_eq!(sources[2].hash(), Source::new("", list(3).into()).hash());
+    let firm = Firm { id: "DE800000009", currency: "EUR", is_outsider: &|_| false };
+    assert_eq!(import(&sources, firm, &Settings::default()).items.len(), 3);
+    std::fs::write(folder.path().join("3.csv"), list(4)).unwrap();
+    assert_eq!(
+        import(&sources, firm, &Settings::default()).findings[0].problem,
+        gridlock_bookkeeping::Problem::Changed
+    );
+}

@@ -324,7 +324,7 @@ fn a_currency_is_seen_in_a_second_column_a_heading_and_a_sheets_name() {
 #[test]
 fn a_column_that_nobody_chose_does_not_leave_good_invoices_out() {
     let files = [
-        "Firm;Ref;Open;Datum\nMill;1;1,00;04.01.2027",
+        "Firm;Ref;Open;Belegdatum\nMill;1;1,00;04.01.2027",
         "Firm;Ref;Open;Währung\nMill;1;1,00;Euro",
         "Firm;Ref;Open;Tipo\nMill;1;1,00;FT",
     ];
@@ -375,7 +375,8 @@ fn nothing_is_read_from_one_of_two_places() {
 #[test]
 fn an_einvoices_values_are_read_whole() {
     for inside in ["<!---->", "<?a b?>", "<a/>"] {
-        assert_eq!(einvoice("647.9", &format!("1{inside}000.00")), "Payable P-2026-118 100000");
+        let file = UBL.replace("747.9", "1100").replace("647.9", &format!("1{inside}000.00"));
+        assert_eq!(read(file), "Payable P-2026-118 100000");
         assert_eq!(einvoice("P-2026-118", &format!("4{inside}2")), "Payable 42 64790");
     }
     assert_eq!(einvoice("647.9", "1,250"), "bad_amount");
@@ -582,8 +583,18 @@ fn a_unit_in_any_language_is_seen_in_a_heading() {
     }
 }
 
+fn beside_a_town(heading: &str) -> String {
+    format!("Firm,Ref,Open\nKöln,,\nMill,1,1.00\n{heading},,\nMill,2,1.00")
+}
+
+/// Once the firm has answered for this layout's earlier headings.
 fn is_read_beside_a_town(heading: &str) -> bool {
-    read(format!("Firm,Ref,Open\nKöln,,\nMill,1,1.00\n{heading},,\nMill,2,1.00")).contains("Payable 2 100")
+    let mut settings = settings();
+    let source = Source { side: Some(Payable), ..Source::new("file", beside_a_town("Bonn").into()) };
+    let first = import(&[source], FIRM, &settings);
+    let [(question, _)] = first.questions()[..] else { panic!("{:?}", first.findings) };
+    settings.set_meaning(question.clone(), Some(true));
+    read_with(&settings, Some(Payable), beside_a_town(heading)).contains("Payable 2 100")
 }
 
 #[test]
@@ -601,13 +612,9 @@ fn a_unit_is_told_from_a_town() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a unit that nothing tells from a name is passed over")]
 fn a_unit_in_an_unlisted_language_is_told_from_a_town() {
     // Swahili for "thousands".
-    assert!(
-        !is_read_beside_a_town("Maelfu"),
-        "known bug: a unit that nothing tells from a name is passed over"
-    );
+    assert_eq!(read(beside_a_town("Maelfu")), "unknown_meaning, unknown_meaning");
 }
 
 #[test]

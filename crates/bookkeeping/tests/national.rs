@@ -27,7 +27,7 @@ impl Format {
             file.replacen(old, new, 1)
         };
         let import = imported("bill.xml", &replacements.iter().fold(self.0.to_owned(), replace), self.1[1]);
-        let collected = if import.payees.values().any(|it| it.is_collected) { " collected" } else { "" };
+        let collected = if import.collected.is_empty() { "" } else { " collected" };
         let bills = import
             .items
             .iter()
@@ -64,13 +64,13 @@ fn both_firms_read_the_same_invoice_and_the_buyer_its_account() {
 }
 
 #[test]
-fn fatturapa_has_the_least_that_its_total_and_its_payments_leave() {
+fn fatturapa_has_what_its_total_and_its_payments_both_leave() {
     let total = |euros| format!("</Numero><ImportoTotaleDocumento>{euros}.00</ImportoTotaleDocumento>");
     let no_amount = ("<ImportoPagamento>1220.00</ImportoPagamento>", "");
     let withholding =
         ("</Data>", "</Data><DatiRitenuta><ImportoRitenuta>200.00</ImportoRitenuta></DatiRitenuta>");
     assert_eq!(FATTURAPA.with(&[no_amount]), "1220 due 2027-02-03");
-    assert_eq!(FATTURAPA.with(&[(">1220.00<", ">900.00<")]), "900 due 2027-02-03");
+    assert_eq!(FATTURAPA.with(&[(">1220.00<", ">900.00<")]), "unexplained_amount");
     assert_eq!(FATTURAPA.with(&[(">I<", ">S<"), ("</Numero>", &total(1220))]), "1000 due 2027-02-03");
     for stated in [1220, 1020] {
         assert_eq!(
@@ -83,7 +83,7 @@ fn fatturapa_has_the_least_that_its_total_and_its_payments_leave() {
 
 #[test]
 fn fatturapa_takes_no_tax_off_a_total_that_is_net_but_for_a_stamp() {
-    let net = "</Numero><DatiRitenuta><ImportoRitenuta>200.00</ImportoRitenuta></DatiRitenuta>\
+    let net = "</Numero><DatiBollo/><DatiRitenuta><ImportoRitenuta>200.00</ImportoRitenuta></DatiRitenuta>\
                <ImportoTotaleDocumento>1022.00</ImportoTotaleDocumento>";
     assert_eq!(FATTURAPA.with(&[("</Numero>", net), (">1220.00<", ">1022.00<")]), "1022 due 2027-02-03");
 }
@@ -183,7 +183,7 @@ fn ksef_says_what_is_paid_and_corrects_by_the_difference() {
     assert_eq!(paying("<RachunekBankowyFaktora><NrRB>1</NrRB></RachunekBankowyFaktora>"), "assigned");
     assert_eq!(
         KSEF.with(&[("<Platnosc>", "<Rozliczenie><DoZaplaty>700</DoZaplaty></Rozliczenie><Platnosc>")]),
-        "700 due 2027-02-03"
+        "unexplained_amount"
     );
     assert_eq!(
         KSEF.with(&[("<Platnosc>", "<Rozliczenie><DoRozliczenia>5</DoRozliczenia></Rozliczenie><Platnosc>")]),
@@ -208,7 +208,7 @@ fn facturae_names_invoices_with_their_series() {
         ">OR</InvoiceClass><Corrective><InvoiceNumber>40</InvoiceNumber><InvoiceSeriesCode>A</InvoiceSeriesCode></Corrective>",
     );
     assert_eq!(
-        FACTURAE.with(&[correcting, (">1220.00<", ">-200.00<")]),
+        FACTURAE.with(&[correcting, (">1220.00<", ">-200.00<"), (">150.00<", ">0<")]),
         "note of Some(200) on A40, credit_note"
     );
     assert_eq!(FACTURAE.with(&[correcting]), "note of None on A40, correction");
@@ -237,4 +237,78 @@ fn eslog_has_the_codes_of_the_standard_and_a_way_of_payment() {
     assert_eq!(ESLOG.with(&[("<G_SG7>", &payee("Mlin"))]), "1220 due 2027-02-03");
     assert_eq!(ESLOG.with(&[("<G_SG7>", &payee("Faktor d.d."))]), "assigned");
     assert_eq!(ESLOG.with(&[(">388<", ">9<")]), "ambiguous");
+}
+
+#[test]
+fn an_amount_that_the_document_does_not_explain_waits() {
+    let head = |more: &str| format!("</Numero>{more}");
+    let no_payment = ("<ImportoPagamento>1220.00</ImportoPagamento>", "");
+    for more in [
+        "<ScontoMaggiorazione><Tipo>SC</Tipo><Percentuale>50.00</Percentuale></ScontoMaggiorazione>",
+        "<DatiBollo><BolloVirtuale>SI</BolloVirtuale></DatiBollo>",
+        "<ImportoTotaleDocumento>1500.00</ImportoTotaleDocumento>",
+    ] {
+        assert_eq!(FATTURAPA.with(&[("</Numero>", &head(more)), no_payment]), "unexplained_amount", "{more}");
+    }
+    for (conditions, day) in [("TP03", "2027-02-03"), ("TP01", "2026-12-01")] {
+        let advance = format!(
+            "</DatiPagamento><DatiPagamento><CondizioniPagamento>{conditions}</CondizioniPagamento><DettaglioPagamento>\
+             <ModalitaPagamento>MP05</ModalitaPagamento><DataScadenzaPagamento>{day}</DataScadenzaPagamento>\
+             <ImportoPagamento>500.00</ImportoPagamento></DettaglioPagamento></DatiPagamento>"
+        );
+        let read = FATTURAPA.with(&[(">1220.00<", ">720.00<"), ("</DatiPagamento>", &advance)]);
+        assert!(read.starts_with("unexplained_amount"), "{read}");
+    }
+    for more in [
+        "<Rozliczenie><Obciazenia><Kwota>1220</Kwota></Obciazenia><DoZaplaty>2440</DoZaplaty></Rozliczenie><Platnosc>",
+        "<Rozliczenie><Odliczenia><Kwota>220</Kwota></Odliczenia></Rozliczenie><Platnosc>",
+        "<Platnosc><ZnacznikZaplatyCzesciowej>1</ZnacznikZaplatyCzesciowej>",
+    ] {
+        assert_eq!(KSEF.with(&[("<Platnosc>", more)]), "unexplained_amount", "{more}");
+    }
+    assert_eq!(FACTURAE.with(&[(">150.00<", ">400.00<")]), "unexplained_amount");
+    assert_eq!(FACTURAE.with(&[("<InstallmentAmount>1220", "<InstallmentAmount>900")]), "unexplained_amount");
+    assert_eq!(ESLOG.with(&[(">100.00<", ">400.00<")]), "unexplained_amount");
+    assert_eq!(ESLOG.with(&[(">388<", ">165<")]), "unexplained_amount");
+    assert_eq!(ESLOG.with(&[("</S_BGM>", "<D_1225>1</D_1225></S_BGM>")]), "unknown_meaning");
+}
+
+#[test]
+fn a_deduction_that_is_understood_comes_off() {
+    let rounded = "</Numero><DatiRitenuta><ImportoRitenuta>200.00</ImportoRitenuta></DatiRitenuta>\
+                   <ImportoTotaleDocumento>1219.99</ImportoTotaleDocumento>";
+    assert_eq!(FATTURAPA.with(&[("</Numero>", rounded)]), "1019 due 2027-02-03");
+    let fund = "<DatiBeniServizi><DettaglioLinee><AltriDatiGestionali><TipoDato>CASSA-PREV</TipoDato><RiferimentoTesto>\
+                Enasarco TC07</RiferimentoTesto><RiferimentoNumero>85</RiferimentoNumero></AltriDatiGestionali></DettaglioLinee>";
+    assert_eq!(FATTURAPA.with(&[("<DatiBeniServizi>", fund)]), "1135 due 2027-02-03");
+    let advance = "<ZaliczkaCzesciowa><P_15Z>500</P_15Z></ZaliczkaCzesciowa><Platnosc>";
+    assert_eq!(KSEF.with(&[("<Platnosc>", advance)]), "720 due 2027-02-03");
+}
+
+#[test]
+fn only_a_plain_transfer_to_the_seller_is_paid_unasked() {
+    let asked = "1220 due 2027-02-03 collected, unclear_means";
+    assert_eq!(FATTURAPA.with(&[("MP05", "MP02")]), asked);
+    assert_eq!(FACTURAE.with(&[(">04<", ">05<")]), asked);
+    assert_eq!(KSEF.with(&[("<FormaPlatnosci>6</FormaPlatnosci>", "<PlatnoscInna>1</PlatnoscInna>")]), asked);
+    assert_eq!(KSEF.with(&[("<Fa>", "<Podmiot3><Rola>6</Rola></Podmiot3><Fa>")]), asked);
+    let later = "<TerminPlatnosci><Termin>2027-03-03</Termin></TerminPlatnosci><FormaPlatnosci>";
+    assert_eq!(KSEF.with(&[("<FormaPlatnosci>", later)]), asked);
+    assert_eq!(KSEF.with(&[("</NrRB>", "</NrRB><RachunekWlasnyBanku>1</RachunekWlasnyBanku>")]), "assigned");
+    assert_eq!(
+        FATTURAPA.with(&[("<IBAN>", "<Beneficiario>SRL Mulino</Beneficiario><IBAN>")]),
+        "1220 due 2027-02-03"
+    );
+}
+
+#[test]
+fn a_ninth_instalment_counts_as_the_first_does() {
+    let instalment = |more: &str| format!("<DettaglioPagamento>{more}</DettaglioPagamento>");
+    let eight = instalment("<ModalitaPagamento>MP05</ModalitaPagamento><Beneficiario>Mulino</Beneficiario>")
+        .repeat(8);
+    let with_a_last = |last| {
+        FATTURAPA.with(&[("</DatiPagamento>", &format!("{eight}{}</DatiPagamento>", instalment(last)))])
+    };
+    assert_eq!(with_a_last("<ModalitaPagamento>MP19</ModalitaPagamento>"), "1220 due 2027-02-03 collected");
+    assert_eq!(with_a_last("<Beneficiario>Factor SPA</Beneficiario>"), "assigned");
 }

@@ -147,14 +147,13 @@ fn dates_that_may_be_due_dates_are_asked_about_under_any_header() {
         assert_eq!(imported(&answered(file, |_| true), &[&later]).items[0].invoice.due, "2026-01-20");
         assert_eq!(read(&answered(file, |_| false), file), "1");
     }
-    assert_eq!(read(&settings(), "Firm,Ref,Open,Date\nMill,1,1.00,2027-01-08"), "1");
+    assert_eq!(read(&settings(), "Firm,Ref,Open,Invoice date\nMill,1,1.00,2027-01-08"), "1");
 }
 
 #[test]
-#[should_panic(expected = "known bug: due dates that have all passed are taken for dates of issue")]
 fn past_due_dates_under_a_header_that_says_only_date_are_asked_about() {
     let found = read(&settings(), "Firm,Ref,Open,Date\nMill,1,1.00,2027-01-08");
-    assert_ne!(found, "1", "known bug: due dates that have all passed are taken for dates of issue");
+    assert_ne!(found, "1");
 }
 
 #[test]

@@ -21,7 +21,7 @@ from typing import Any
 
 __all__ = ["Error", "Firm", "clients", "verify_notice"]
 
-_COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due", "currency", "ledger_id", "status"]
+_COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due", "currency", "ledger_id", "status", "means"]
 _WARNINGS = {
     "refunds": "more was settled with some firms than was owed",
     "is_from_elsewhere": "the newest book was sent from another computer, or by a thief of the key",

@@ -210,22 +210,28 @@ def _stopped_sides(book: Any) -> dict[Side, str]:
     stopped = {}
     for account in _accounts(book, *_SIDES):
         side = _SIDES[account.GetType()]
-        entries = [it for it in account.GetSplitList() if not _has_a_partner(it) and not _is_a_setoff(it)]
-        payments = [it for it in entries if SIGN_OF_DEBT[side] * _cents(it.GetAmount()) < 0]
-        if payments and sum(_cents(it.GetAmount()) for it in entries):
+        entries = [it for it in account.GetSplitList() if not _is_explained(it) and not _is_a_setoff(it)]
+        if payments := [it for it in entries if SIGN_OF_DEBT[side] * _cents(it.GetAmount()) < 0]:
             last = f"{abs(_cents(payments[-1].GetAmount())) / 100:,.2f} on {payments[-1].GetParent().GetDate().date()}"
             cause = f"the account {account.GetName()} has payments on no invoice ({len(payments)}, the last of {last})"
-            stopped[side] = f"{cause}. Use Assign as payment on each. Move any that are for no invoice, with their debts, to an account of another type"
+            stopped[side] = f"{cause}. Use Assign as payment on each. Put any that is for no invoice into one lot with its debt, or into another type of account"
     return stopped
 
 
-def _has_a_partner(split: Any) -> bool:
+def _is_explained(split: Any) -> bool:
+    """A payment and a debt of one amount need not belong together, unless somebody has put them into one lot."""
     lot = split.GetLot() and gnucash.GncLot(instance=split.GetLot())
-    return bool(lot and (lot.GetInvoiceFromLot() or _owner_of(lot)))
+    return bool(lot and (lot.GetInvoiceFromLot() or _owner_of(lot) or not _cents(lot.get_balance())))
 
 
 def _is_a_setoff(split: Any) -> bool:
-    return any(it.GetAccount().GetName() == ACCOUNT for it in split.GetParent().GetSplitList())
+    """Only if it names a run, and all that it moves goes through the clearing account."""
+    transaction = split.GetParent()
+    splits = transaction.GetSplitList()
+    others = [it.GetAccount() for it in splits if it.GetAccount().GetType() not in _SIDES]
+    texts = [transaction.GetNotes(), transaction.GetDescription(), *(it.GetMemo() for it in splits)]
+    names_a_run = any((it or "").startswith("Gridlock run ") for it in texts)
+    return names_a_run and bool(others) and all(it.GetType() == gnucash.ACCT_TYPE_BANK and it.GetName() == ACCOUNT for it in others)
 
 
 def _item(invoice: Any, partner: Any, side: Side, cents: int, currency: str) -> Item:

@@ -27,7 +27,8 @@ class Item:
     """What is open on an invoice. A negative amount is a credit or a payment that is not allocated.
 
     Give each of those by itself, and never less a debt. `instalments` are the due dates of an invoice that has several.
-    One that `may_be_paid` holds back its whole account.
+    One that `may_be_paid` holds back its whole account. One that `is_ordered` has a payment under way, which only a proposal pays.
+    No payment run pays one with a `means` other than a transfer, such as "direct debit".
     """
 
     side: Side
@@ -41,6 +42,8 @@ class Item:
     due: datetime.date | None = None
     instalments: tuple[datetime.date, ...] = ()
     may_be_paid: bool = False
+    is_ordered: bool = False
+    means: str = ""
 
 
 @dataclass(frozen=True)

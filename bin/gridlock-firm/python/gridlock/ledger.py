@@ -166,16 +166,19 @@ def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, r
     rows = [{**asdict(it), "due": due_date(it, today, drop_out_days)} for it in [*items, mark]]
     for row in rows:
         del row["instalments"]
-        row["status"] = "may be paid" if row.pop("may_be_paid") else ""
+        may_be_paid, is_ordered = row.pop("may_be_paid"), row.pop("is_ordered")
+        row["status"] = "may be paid" if may_be_paid else "payment ordered" if is_ordered else ""
     # One bad row must not keep paid invoices in the book. It takes part again once it is mended.
     sent = firm.send(rows, booked_through, despite_errors=True, as_stated=as_stated)
     report["saved"] = sent.get("saved")
     # The ledger has said why.
     told = {("does_not_add_up", it.side, plain(it.counterparty)) for it in items if it.may_be_paid}
+    ordered = {(plain(it.counterparty), it.number) for it in items if it.is_ordered}
     for held in sent.get("held_back", []):
         if (held["code"], held["invoice"]["side"].lower(), held["invoice"]["counterparty"]) not in told:
             # A bill is in the ledger until its payment is entered.
-            report["notes" if held["code"] == "paid" else "problems"].append({"code": held["code"], "message": held["message"]})
+            is_paid = held["code"] == "paid" or (held["invoice"]["counterparty"], held["invoice"]["number"]) in ordered
+            report["notes" if is_paid else "problems"].append({"code": held["code"], "message": held["message"]})
     report["problems"] += [{"code": "refund", "message": it["message"]} for it in sent.get("refunds", [])]
     item_in_line = dict(enumerate(items, start=2))
     for finding in sent.get("findings", []):

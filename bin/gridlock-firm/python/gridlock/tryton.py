@@ -282,19 +282,36 @@ def _open_cents(invoice: Any) -> int:
     return SIGN_OF_DEBT[_SIDES[invoice.type]] * int(100 * sum(line.debit - line.credit for line in _open_lines(invoice)))
 
 
+def _ordered_cents(lines: list[Any]) -> int:
+    """Tryton takes a payment off a bill from its draft on, although its file has yet to go through `pay`."""
+    payments = (it for line in lines for it in getattr(line, "payments", ()))
+    return int(100 * sum(it.amount for it in payments if it.state not in ("succeeded", "failed")))
+
+
+def _means(lines: list[Any]) -> str:
+    """The flags of the module `account_payment`."""
+    flags = {"payment_direct_debit": "direct debit", "payment_blocked": "payment blocked"}
+    return next((words for flag, words in flags.items() if any(getattr(line, flag, False) for line in lines)), "")
+
+
 def _item(invoice: Any) -> Item:
-    dates = [line.maturity_date for line in invoice.lines_to_pay if line.maturity_date and not line.reconciliation]
+    lines = [line for line in invoice.lines_to_pay if not line.reconciliation]
+    dates = [line.maturity_date for line in lines if line.maturity_date]
+    cents = int(100 * invoice.amount_to_pay)
+    ordered = _ordered_cents(lines) if invoice.type == "in" and invoice.total_amount > 0 else 0
     return Item(
         side=_SIDES[invoice.type],
         counterparty=firm_id_of(invoice.party),
         number=(invoice.reference if invoice.type == "in" else invoice.number) or "",
-        amount_cents=int(100 * invoice.amount_to_pay),
+        amount_cents=min(cents + ordered, _open_cents(invoice)) if ordered else cents,
         currency=invoice.currency.code,
         ledger_id=invoice.number,
         name=invoice.party.name or "",
         issued=invoice.invoice_date,
         due=min(dates, default=None),
         instalments=tuple(dates),
+        is_ordered=bool(ordered),
+        means=_means(lines),
     )
 
 

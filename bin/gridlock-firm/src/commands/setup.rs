@@ -231,7 +231,8 @@ pub struct Meaning {
     #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
     among: Option<Scope>,
     /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`. For dates, `due`.
-    /// For all the marks that one question lists, `marks`. For an e-invoice's words, `text`.
+    /// For all the marks that one question lists, `marks`. For an e-invoice's words, `text`, and for its payee, `payee`.
+    /// For a means of payment that you make by one transfer, `means`.
     column: Option<String>,
     /// What the column holds. For the sign of an amount, `negative`.
     #[arg(allow_hyphen_values = true)]
@@ -268,6 +269,11 @@ pub fn meaning(session: &Session, args: Meaning, out: &Output) -> Result<()> {
             return format!("The bank's \"{value}\" paid {which} of the {among} that it held back.");
         } else if column == Question::MARKS && *is_debt {
             return format!("Among {among}, these are debts unless they have their own answer: {value}.");
+        } else if column == Question::MEANS {
+            return format!(
+                "Among {among}, a bill with \"{value}\" is {}paid by runs.",
+                if *is_debt { "" } else { "not " }
+            );
         } else if column == Question::DUE {
             return format!(
                 "Among {among}, \"{value}\" holds {}due dates.",

@@ -145,7 +145,7 @@ fn describe(app: &App, draft: &Draft, is_sent: bool, import: &Import, foreseen: 
         "receivables": total(Side::Receivable),
         "findings": {"error": findings(Severity::Error), "warning": findings(Severity::Warning), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},
         "unknown_contacts": import.unknown_contacts.iter().take(SHOWN).collect::<Vec<_>>(),
-        "questions": import.questions().into_iter().take(SHOWN).collect::<Vec<_>>(),
+        "questions": import.questions().into_iter().chain(import.unclear_means()).take(SHOWN).collect::<Vec<_>>(),
         "meanings": app.session.settings()?.meanings,
         "contacts": app.session.settings()?.contacts,
         "runs_to_book": app.session.runs_to_book(import)?,

@@ -51,7 +51,7 @@ class Baker:
         self.config.write_text(f"[database]\nuri = {uri}\npath = {folder}\n")
         self.file.touch()
         (folder / "password").write_text("only-for-tests")
-        modules = ["account_invoice", "account_statement_sepa", "account_statement_ofx", "account_statement_rule", "gridlock"]
+        modules = ["account_invoice", "account_payment", "account_statement_sepa", "account_statement_ofx", "account_statement_rule", "gridlock"]
         admin = [Path(sys.executable).with_name("trytond-admin"), "-c", self.config, "-d", "baker", "--email", ""]
         subprocess.run([*admin, "--activate-dependencies", "-u", *modules], check=True, env={**os.environ, "TRYTONPASSFILE": folder / "password"})
         self.connection = config.set_trytond(f"{uri}/baker", config_file=str(self.config))

@@ -42,7 +42,7 @@ class Offers(TwoFirms):
             self.assertEqual(self.connect(self.both), ["warning"])
         self.assertEqual(self.night(), 0)
 
-    def test_any_such_payment_stops_its_side_unless_those_entries_sum_to_zero(self):
+    def test_any_such_payment_stops_its_side_even_beside_an_equal_debt(self):
         self.mill.enter(MILL, "N-2", 30_000)
         self.mill.enter(BAKER, "7", 500)
         for story, entries, is_stopped in [
@@ -51,13 +51,31 @@ class Offers(TwoFirms):
             ("Stadtwerke GmbH, last month", [(40, 700)], True),
             ("Beside a larger opening balance", [(200, -250_000), (0, 18_000)], True),
             ("An opening balance alone", [(200, -250_000)], False),
-            ("An opening balance that is paid", [(200, -700), (5, 700)], False),
+            ("Beside an opening balance of its amount", [(200, -30_000), (5, 30_000)], True),
         ]:
             with self.subTest(story), undone(self.mill), warnings.catch_warnings(record=True):
                 for days_before, cents in entries:
                     self.mill.transfer("BANK", "PAYABLE", cents, ISSUED - datetime.timedelta(days_before), story)
                 stopped = {it.side: it.may_be_paid for it in GnuCash(self.mill.file).read()[1]}
                 self.assertEqual(stopped, {"payable": is_stopped, "receivable": False})
+
+    def test_a_payment_in_one_lot_with_its_debt_stops_nothing(self):
+        self.mill.enter(MILL, "N-2", 30_000)
+        for cents in -700, 700:
+            self.mill.transfer("BANK", "PAYABLE", cents, ISSUED)
+        with self.mill.open() as book:
+            lot = gnucash.GncLot(book)
+            for split in [it for it in self.mill.account("PAYABLE").GetSplitList() if not it.GetLot()]:
+                lot.add_split(split)
+        self.assertFalse(GnuCash(self.mill.file).read()[1][0].may_be_paid)
+
+    def test_a_payment_from_an_account_that_is_only_named_as_ours_is_no_setoff(self):
+        self.mill.enter(MILL, "N-2", 30_000)
+        self.mill.transfer("EXPENSE", "PAYABLE", 30_000, ISSUED, "Gridlock run 1")
+        with self.mill.open():
+            self.mill.account("EXPENSE").SetName("Gridlock")
+        with self.assertWarnsRegex(UserWarning, "all payables are held back"):
+            self.assertTrue(GnuCash(self.mill.file).read()[1][0].may_be_paid)
 
     def test_so_does_one_in_a_lot_that_has_no_partner(self):
         self.mill.enter(MILL, "N-2", 30_000)

@@ -3,7 +3,8 @@
 import warnings
 
 import gridlock
-from accounts import BAKER, MILL
+from accounts import BAKER, DUE, MILL, new
+from proteus import Model
 from two_firms import TwoFirms
 
 
@@ -28,3 +29,20 @@ class Paying(TwoFirms):
         self.assertEqual(self.night(), 0)
         self.assertEqual([it["open_cents"] for it in baker.confirm(MILL, "7", open_cents=20_001)["confirmed"]], [20_001])
         self.assertEqual(self.night(), 20_000)
+
+    def test_a_direct_debit_and_an_ordered_payment_are_in_no_run_by_the_day(self):
+        self.enterContext(warnings.catch_warnings(record=True))
+        self.found()
+        for cents, number in (100, "debit-1"), (200, "ordered-2"), (400, "plain-3"):
+            self.baker.enter(cents, number)
+        lines = {number: Model.get("account.move.line")(it.lines_to_pay[0].id) for (_, number), it in self.baker.invoices().items()}
+        lines["debit-1"].payment_direct_debit = True
+        lines["debit-1"].save()
+        line = lines["ordered-2"]
+        journal = new("account.payment.journal", name="Bank", process_method="manual")
+        new("account.payment", journal=journal, party=self.baker.mill, kind="payable", line=line, amount=line.credit)
+        self.assertEqual(self.connect(self.both), [])
+        baker = self.firm(BAKER)
+        run = baker.payment_run(self.folder / "run.csv", due_by=DUE)
+        self.assertEqual((run["pay_cents"], sorted(it["number"] for it in run["left_out"])), (400, ["debit-1", "ordered-2"]))
+        self.assertEqual(baker.pay([dict(counterparty=MILL, number="ordered-2", amount_cents=200)], 0)["pay_cents"], 200)

@@ -109,7 +109,9 @@ fn an_einvoice_that_may_be_paid_takes_part_by_a_list_or_an_answer() {
         if has_a_list {
             a.export("inbox/open.csv", "20001=1000 C/7=5");
         } else {
-            assert!(a.type_in(&["meaning", "e-invoices", "text", "Paid", "debt"], false).is_success);
+            assert!(
+                a.type_in(&["meaning", "e-invoices", "text", "Paid in full (B)", "debt"], false).is_success
+            );
         }
         a.run("send inbox");
         assert_eq!(a.offer(), "20001=1000 C/7=5", "{has_a_list}");
@@ -134,4 +136,44 @@ fn a_payment_in_a_row_that_cannot_be_read_stops_its_side_until_it_is_mended() {
             assert_eq!(a.offer(), "41=1000 42=5", "{command}, {row}");
         }
     }
+}
+
+#[test]
+fn an_einvoice_that_does_not_add_up_waits_for_its_open_amount() {
+    let a = Desk::new();
+    a.issue("20001=1000 20002=5");
+    let totals =
+        "<TaxInclusiveAmount>1000.00</TaxInclusiveAmount><PrepaidAmount>400.00</PrepaidAmount><PayableAmount";
+    edit(&a, "inbox/20001.xml", "<PayableAmount", totals);
+    a.run("send inbox");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "20002=5");
+    a.confirm_open("20001", 600);
+    a.run("send inbox");
+    assert_eq!(a.offer(), "20001=600 20002=5");
+}
+
+#[test]
+fn a_bill_whose_payment_is_ordered_is_not_offered_until_its_list_says_otherwise() {
+    let a = Desk::new();
+    for (status, offer) in [("", "41=1000 42=5"), ("payment ordered", "42=5"), ("open", "41=1000 42=5")] {
+        let rows = format!("payable,B,41,1000.00,{status}\npayable,B,42,5.00,\n");
+        a.learn("41 42");
+        a.write("open.csv", &format!("side,counterparty,number,amount,status\n{rows}"));
+        a.run("send open.csv");
+        assert_eq!(a.offer(), offer, "{status}");
+    }
+}
+
+#[test]
+fn a_run_pays_a_lists_bill_with_another_means_only_after_the_firms_answer() {
+    let a = Desk::new();
+    a.learn("41 42 43");
+    let rows = "payable,B,41,1.00,Direct debit\npayable,B,42,2.00,Cheque\npayable,B,43,4.00,Transfer\n";
+    a.write("open.csv", &format!("side,counterparty,number,amount,Payment method\n{rows}"));
+    a.run("send open.csv");
+    assert_eq!(a.run("pay --due-by 2099-01-01 --out first.csv")["pay_cents"], 400);
+    a.run("meaning payables means Cheque debt");
+    a.run("send open.csv");
+    assert_eq!(a.run("pay --due-by 2099-01-02 --out second.csv")["pay_cents"], 200);
 }

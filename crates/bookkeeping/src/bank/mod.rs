@@ -6,7 +6,7 @@
 pub(crate) mod camt;
 mod lowering;
 pub(crate) mod orders;
-mod pain;
+pub(crate) mod pain;
 pub(crate) mod proposal;
 mod purpose;
 pub(crate) mod sepa;

@@ -12,7 +12,7 @@ pub(super) const AMOUNTS: [&str; 2] = ["Amt/InstdAmt", "Amt/EqvtAmt/Amt"];
 const HEAD_BYTES: usize = 1 << 16;
 
 /// Whether a file has the elements of one, even if it is damaged further on.
-pub(super) fn is_meant(bytes: &[u8]) -> bool {
+pub(crate) fn is_meant(bytes: &[u8]) -> bool {
     // Without its zeros UTF-16 has the same names.
     let head = Vec::from_iter(bytes.iter().take(HEAD_BYTES).copied().filter(|&it| it != 0));
     let head = String::from_utf8_lossy(&head);

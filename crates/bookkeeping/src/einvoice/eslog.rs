@@ -2,12 +2,12 @@
 
 use roxmltree::Node;
 
-use super::document::{
-    DIRECT_DEBIT, Document, Fault, MAX_NAMES_OR_IDS, Trader, at_most_one, cents, currency, earliest, one,
-    sum, texts,
-};
+use super::amounts::{Amounts, ROUNDING, figure};
+use super::document::{Document, Trader};
+use super::means::DIRECT_DEBIT;
+use super::nodes::{Fault, at_most_one, cents, currency, days, earliest, one, sum, texts};
 use crate::Problem;
-use crate::words::{is_filler, is_same_name};
+use crate::words::is_filler;
 use crate::xml::{line_of, select, text, text_at, whole_text};
 
 /// The path to a kind of segment, and those from there to its code and to its value.
@@ -20,6 +20,11 @@ const CURRENCY: Segment = Segment(["G_SG7/S_CUX/C_C504", "D_6347", "D_6345"]);
 const TEXT: Segment = Segment(["S_FTX", "D_4451", "C_C108/*"]);
 const REFERENCE: Segment = Segment(["G_SG1/S_RFF/C_C506", "D_1153", "D_1154"]);
 const ID: Segment = Segment(["G_SG3/S_RFF/C_C506", "D_1153", "D_1154"]);
+
+/// Of code list UNTDID 5025: BT-115, BT-112, BT-113 and BT-114, and then BT-106 to BT-111, which are in the total.
+const KNOWN_AMOUNTS: [&str; 10] = ["9", "388", "113", "366", "79", "260", "259", "389", "176", "2"];
+/// Of code list UNTDID 1225: none, a duplicate, an original, a copy and a further transmission.
+const PLAIN_FUNCTIONS: [&str; 5] = ["", "7", "9", "31", "43"];
 
 impl Segment {
     /// The values of those with this code.
@@ -44,9 +49,7 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
     let number = one(message, "S_BGM/C_C106/D_1004", "invoice number")?;
     let seller = trader(required(parties("SE"), "seller")?);
     let is_the_seller = |payee: &Trader| match &*payee.id {
-        "" => {
-            payee.names.iter().any(|it| is_filler(it) || seller.names.iter().any(|own| is_same_name(it, own)))
-        }
+        "" => payee.names.iter().any(|it| seller.is_called(it)),
         id => id == seller.id,
     };
     let payee = at_most_one(parties("PE"), "payee")?.map(trader).filter(|it| !is_the_seller(it));
@@ -55,15 +58,29 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
     // 0 is to be paid, 1 is collected, and any other is paid or needs no payment.
     let ways = TEXT.texts(message, "PAI");
     means.extend(ways.iter().any(|it| it == "1").then(|| DIRECT_DEBIT.to_owned()));
+    let amount_cents = cents(required(AMOUNT.values(message, "9"), "amount due")?)?;
+    let code = text(one(message, "S_BGM/C_C002/D_1001", "type")?);
+    let function = text_at(message, "S_BGM/D_1225");
+    let schedule = days(TERM.values(message, "13"))?;
+    // BG-18 and BG-19. A buyer's plain account has the code BB.
+    let is_to_debit = |it: &String| ["PB", "BI"].contains(&it.as_str());
+    let has_a_mandate = texts(message, "G_SG2/S_FII/D_3035").iter().any(is_to_debit)
+        || parties("BY").into_iter().flat_map(|it| ID.texts(it, "AVS")).any(|it| !is_filler(&it));
     Ok(Document {
         line: line_of(number),
         number: text(number),
-        type_code: text(one(message, "S_BGM/C_C002/D_1001", "type")?),
+        type_code: if PLAIN_FUNCTIONS.contains(&&*function) {
+            code
+        } else {
+            format!("{code} with function {function}")
+        },
         currency: currency(required(CURRENCY.values(message, "2"), "currency")?)?,
-        amount_cents: cents(required(AMOUNT.values(message, "9"), "amount due")?)?,
+        amount_cents,
+        amounts: amounts(message, amount_cents),
         prepaid_cents: sum(AMOUNT.values(message, "113"))?.unwrap_or(0),
         issued: earliest(at_most_one(DATE.values(message, "137"), "date of issue")?)?,
-        due: earliest(TERM.values(message, "13"))?,
+        due: schedule.first().copied(),
+        schedule,
         terms: free_texts("AAB"),
         notes: select(message, "S_FTX/C_C108/*")
             .into_iter()
@@ -75,14 +92,33 @@ pub(super) fn read(root: Node) -> Result<Document, Fault> {
             .any(|it| !["", "0", "1"].contains(&it.as_str()))
             .then_some("no payment is needed"),
         means,
+        hindrance: has_a_mandate.then_some("a mandate"),
         preceding: REFERENCE.texts(message, "OI"),
-        payee: payee
-            .map(|it| it.names.into_iter().next().unwrap_or_else(|| "somebody without a name".to_owned())),
-        references: REFERENCE.texts(message, "PQ").into_iter().take(MAX_NAMES_OR_IDS).collect(),
+        payees: Vec::from_iter(
+            payee.map(|it| {
+                it.names.into_iter().next().unwrap_or_else(|| "somebody without a name".to_owned())
+            }),
+        ),
+        references: REFERENCE.texts(message, "PQ"),
         buyer: trader(required(parties("BY"), "buyer")?),
         seller,
         ..Document::default()
     })
+}
+
+/// By rule BR-CO-16.
+fn amounts(message: Node, due: i64) -> Amounts {
+    let sum = |code| figure(&AMOUNT.values(message, code));
+    let rounding = sum("366").filter(|it| it.abs() <= ROUNDING).unwrap_or(0);
+    let mut amounts = Amounts::of(due, sum("388"), sum("113").unwrap_or(0) - rounding);
+    let [path, to_code, to_value] = AMOUNT.0;
+    for amount in select(message, path) {
+        let code = text_at(amount, to_code);
+        if !KNOWN_AMOUNTS.contains(&&*code) && figure(&select(amount, to_value)).is_some_and(|it| it != 0) {
+            amounts.doubt(format!("it has {} under the code {code}", text_at(amount, to_value)));
+        }
+    }
+    amounts
 }
 
 /// A firm that is not registered for VAT has a tax number, with the digits that its VAT id would have.

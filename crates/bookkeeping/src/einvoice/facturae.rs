@@ -2,13 +2,16 @@
 
 use roxmltree::Node;
 
-use super::document::{
-    CARD, CASH, CORRECTION, DIRECT_DEBIT, Document, Fault, INVOICE, OTHER_MEANS, Trader, cents, currency,
-    earliest, lot, may_be_paid_in_part, one, sum, texts, whole_texts,
+use super::amounts::{Amounts, figure};
+use super::document::{CORRECTION, Document, INVOICE, Trader};
+use super::means::{CARD, CASH, CLEARING, DIRECT_DEBIT, TRANSFER, may_be_paid_in_part};
+use super::nodes::{
+    Fault, cents, currency, days, earliest, first_few, is_filled, lot, one, sum, texts, whole_texts,
 };
 use crate::xml::{line_of, select, text, text_at};
 
-const NOTES: [&str; 3] = [
+const NOTES: [&str; 4] = [
+    "LegalLiterals/LegalReference",
     "AdditionalData/InvoiceAdditionalInformation",
     "PaymentDetails/Installment/CollectionAdditionalInformation",
     "InvoiceIssueData/InvoiceDescription",
@@ -20,7 +23,7 @@ pub(super) fn read(root: Node) -> Result<Vec<Document>, Fault> {
     let is_assigned = !select(root, "FileHeader/FactoringAssignmentData").is_empty();
     let read = |node| {
         let document = invoice(node, seller.clone(), buyer.clone())?;
-        Ok(Document { payee: is_assigned.then(|| "a factor".to_owned()), ..document })
+        Ok(Document { is_assigned, ..document })
     };
     lot(root, "Invoices/Invoice")?.into_iter().map(read).collect()
 }
@@ -32,7 +35,7 @@ fn trader(party: Node) -> Trader {
         && !id.is_empty()
         && !id.to_uppercase().starts_with("ES");
     let person = ["Name", "FirstSurname", "SecondSurname"]
-        .map(|it| texts(party, &format!("Individual/{it}")))
+        .map(|it| first_few(texts(party, &format!("Individual/{it}"))))
         .concat()
         .join(" ");
     let names =
@@ -57,28 +60,58 @@ fn invoice(invoice: Node, seller: Trader, buyer: Trader) -> Result<Document, Fau
     };
     let of_instalments = |path: &str| texts(invoice, &format!("PaymentDetails/Installment/{path}"));
     let means = |code: String| match &*code {
-        "01" => CASH,
-        "02" => DIRECT_DEBIT,
-        "19" => CARD,
-        _ => OTHER_MEANS,
+        "01" | "18" => CASH.to_owned(),
+        "02" => DIRECT_DEBIT.to_owned(),
+        "04" => TRANSFER.to_owned(),
+        "14" => CLEARING.to_owned(),
+        "19" => CARD.to_owned(),
+        _ => format!("{code} of Facturae"),
     };
-    let means = Vec::from_iter(of_instalments("PaymentMeans").into_iter().map(|it| means(it).to_owned()));
+    let means = Vec::from_iter(of_instalments("PaymentMeans").into_iter().map(means));
+    let amount_cents = cents(one(invoice, "InvoiceTotals/TotalExecutableAmount", "amount due")?)?;
+    let schedule = days(select(invoice, "PaymentDetails/Installment/InstallmentDueDate"))?;
     Ok(Document {
         line: line_of(one(header, "InvoiceNumber", "invoice number")?),
         number: number_in(header),
         type_code: type_code.to_owned(),
         currency: currency(one(invoice, "InvoiceIssueData/InvoiceCurrencyCode", "currency")?)?,
-        amount_cents: cents(one(invoice, "InvoiceTotals/TotalExecutableAmount", "amount due")?)?,
+        amount_cents,
+        amounts: amounts(invoice, amount_cents),
         prepaid_cents: sum(select(invoice, "InvoiceTotals/TotalPaymentsOnAccount"))?.unwrap_or(0),
         issued: earliest([one(invoice, "InvoiceIssueData/IssueDate", "date of issue")?])?,
-        due: earliest(select(invoice, "PaymentDetails/Installment/InstallmentDueDate"))?,
+        due: schedule.first().copied(),
+        schedule,
         notes: NOTES.iter().flat_map(|path| whole_texts(invoice, path)).collect(),
         may_be_paid: may_be_paid_in_part(&means),
         means,
+        hindrance: is_filled(invoice, "PaymentDetails/Installment/AccountToBeDebited")
+            .then_some("an account to debit"),
         preceding: select(header, "Corrective").into_iter().map(number_in).collect(),
         references: of_instalments("PaymentReconciliationReference"),
         seller: Trader { accounts: of_instalments("AccountToBeCredited/IBAN"), ..seller },
         buyer: Trader { accounts: of_instalments("AccountToBeDebited/IBAN"), ..buyer },
         ..Document::default()
     })
+}
+
+/// By the schema's own formulas, which have every amount of `InvoiceTotals` that is not in `InvoiceTotal` already.
+fn amounts(invoice: Node, due: i64) -> Amounts {
+    let sum = |path: &str| figure(&select(invoice, &format!("InvoiceTotals/{path}")));
+    // Some programs leave the withheld taxes in the total.
+    let gross = sum("TotalGrossAmountBeforeTaxes").zip(sum("TotalTaxOutputs")).map(|(net, tax)| net + tax);
+    let deductions = [
+        sum("TotalTaxesWithheld").filter(|_| gross == sum("InvoiceTotal")),
+        sum("Subsidies/Subsidy/SubsidyAmount"),
+        sum("PaymentsOnAccount/PaymentOnAccount/PaymentOnAccountAmount").max(sum("TotalPaymentsOnAccount")),
+        sum("AmountsWithheld/WithholdingAmount"),
+        sum("PaymentInKind/PaymentInKindAmount"),
+    ];
+    let expenses = [
+        sum("TotalReimbursableExpenses").or(sum("ReimbursableExpenses/*/ReimbursableExpensesAmount")),
+        sum("TotalFinancialExpenses"),
+    ];
+    let total = sum("InvoiceTotal").map(|it| it + expenses.into_iter().flatten().sum::<i128>());
+    let mut amounts = Amounts::of(due, total, deductions.into_iter().flatten().sum());
+    amounts.check_payments(&select(invoice, "PaymentDetails/Installment/InstallmentAmount"), due);
+    amounts
 }

@@ -2,19 +2,23 @@
 //!
 //! None of this is a validator.
 
+mod amounts;
 mod document;
 mod eslog;
 mod facturae;
 mod fatturapa;
 mod ksef;
+mod means;
+mod nodes;
 mod standard;
 
 use roxmltree::Node;
 
-use self::document::{Document, Fault};
+use self::document::Document;
+use self::nodes::Fault;
 use crate::bounds::value;
 use crate::evidence::Sighting;
-use crate::record::{Parties, Reading, Record, is_amendment};
+use crate::record::{Parties, Reading, Record, Way, is_amendment};
 use crate::settings::key;
 use crate::xml::{line_of, select};
 use crate::{Problem, Settings};
@@ -68,6 +72,12 @@ pub(crate) fn join(readings: impl Iterator<Item = Reading>) -> Reading {
         ([one], [other]) if agree(one, other) => {
             one.issued = one.issued.or(other.issued);
             one.due = one.due.into_iter().chain(other.due).min();
+            one.unexplained = one.unexplained.take().or(other.unexplained.clone());
+            one.doubts.extend(other.doubts.first().filter(|_| one.doubts.is_empty()).cloned());
+            if let Way::Other(_) = other.way {
+                one.way.clone_from(&other.way);
+                first.clues.iter_mut().flatten().for_each(|it| it.is_collected = true);
+            }
             first
         }
         ([_], [_]) => Reading::failed(1, Problem::TwoInvoices),

@@ -3,12 +3,13 @@
 
 use roxmltree::Node;
 
-use super::document::{
-    Document, Fault, MAX_NAMES_OR_IDS, Trader, at_most_one, cents, currency, earliest, one, texts,
-    whole_texts,
+use super::amounts::{Amounts, ROUNDING, figure};
+use super::document::{Document, Trader};
+use super::nodes::{
+    Fault, MAX_NAMES_OR_IDS, at_most_one, cents, currency, days, earliest, is_filled, one, texts, whole_texts,
 };
 use crate::bounds::value;
-use crate::words::{is_filler, is_same_name};
+use crate::words::{is_filler, is_same_name_in_any_order};
 use crate::xml::{line_of, select, text, text_at};
 
 /// Paths of local names. `*` is any element.
@@ -42,8 +43,25 @@ pub(super) struct Syntax {
     amount_due: &'static str,
     /// BT-113
     prepaid: &'static str,
-    /// The total, where the amount due may be left out.
-    total: Option<&'static str>,
+    /// BT-112
+    total: &'static str,
+    /// The amount due may be left out, and is then the total.
+    may_lack_amount_due: bool,
+    /// BT-114
+    rounding: &'static str,
+    /// Taxes that the buyer keeps back.
+    withheld: &'static [&'static str],
+    /// The payments of which BT-113 is the sum.
+    prepayments: &'static str,
+    /// The amounts of its instalments, and their days.
+    instalments: (&'static str, &'static [&'static str]),
+    /// The names of its lines.
+    lines: &'static str,
+    /// The names of the amounts outside the lines that are read, are in the total already, or are for paying early or
+    /// late. Some come after their parent's.
+    known_amounts: &'static str,
+    /// BG-18, BG-19 and a third party that pays.
+    hindrances: &'static [(&'static str, &'static str)],
     seller: &'static str,
     buyer: &'static str,
     /// Below a party, best first: BT-27 or BT-44, then the trading name.
@@ -75,7 +93,25 @@ const UBL: Syntax = Syntax {
     ],
     amount_due: "LegalMonetaryTotal/PayableAmount",
     prepaid: "LegalMonetaryTotal/PrepaidAmount",
-    total: None,
+    total: "LegalMonetaryTotal/TaxInclusiveAmount",
+    may_lack_amount_due: false,
+    rounding: "LegalMonetaryTotal/PayableRoundingAmount",
+    withheld: &["WithholdingTaxTotal/TaxAmount"],
+    prepayments: "PrepaidPayment/PaidAmount",
+    instalments: (
+        "PaymentTerms/Amount",
+        &["PaymentTerms/InstallmentDueDate", "PaymentTerms/PaymentDueDate", "PaymentMeans/PaymentDueDate"],
+    ),
+    lines: "InvoiceLine CreditNoteLine",
+    known_amounts: "PayableAmount PrepaidAmount TaxInclusiveAmount PayableRoundingAmount PrepaidPayment/PaidAmount \
+        PaymentTerms/Amount LineExtensionAmount TaxExclusiveAmount AllowanceTotalAmount ChargeTotalAmount \
+        AllowanceCharge/Amount BaseAmount PerUnitAmount TaxAmount TaxableAmount TransactionCurrencyTaxAmount \
+        TaxTotal/RoundingAmount PayableAlternativeAmount SettlementDiscountAmount PenaltyAmount",
+    hindrances: &[
+        ("PaymentMeans/PaymentMandate", "a mandate"),
+        ("PaymentMeans/PayerFinancialAccount", "an account to debit"),
+        ("PaymentMeans/CardAccount", "a card"),
+    ],
     legal_id: "PartyLegalEntity/CompanyID",
     other_ids: &["PartyIdentification/ID"],
     seller: "AccountingSupplierParty/Party",
@@ -104,7 +140,23 @@ const CII: Syntax = Syntax {
     accounts: ["*/*/*/PayeePartyCreditorFinancialAccount/*", "*/*/*/PayerPartyDebtorFinancialAccount/*"],
     amount_due: "*/*/SpecifiedTradeSettlementHeaderMonetarySummation/DuePayableAmount",
     prepaid: "*/*/SpecifiedTradeSettlementHeaderMonetarySummation/TotalPrepaidAmount",
-    total: None,
+    total: "*/*/SpecifiedTradeSettlementHeaderMonetarySummation/GrandTotalAmount",
+    may_lack_amount_due: false,
+    rounding: "*/*/SpecifiedTradeSettlementHeaderMonetarySummation/RoundingAmount",
+    withheld: &[],
+    prepayments: "*/*/SpecifiedAdvancePayment/PaidAmount",
+    instalments: ("*/*/SpecifiedTradePaymentTerms/PartialPaymentAmount", &[]),
+    lines: "IncludedSupplyChainTradeLineItem",
+    known_amounts: "DuePayableAmount TotalPrepaidAmount GrandTotalAmount RoundingAmount \
+        SpecifiedAdvancePayment/PaidAmount PartialPaymentAmount LineTotalAmount TaxBasisTotalAmount TaxTotalAmount \
+        AllowanceTotalAmount ChargeTotalAmount SpecifiedTradeAllowanceCharge/ActualAmount AppliedAmount BasisAmount \
+        CalculatedAmount LineTotalBasisAmount AllowanceChargeBasisAmount ActualDiscountAmount ActualPenaltyAmount",
+    hindrances: &[
+        ("*/*/SpecifiedTradePaymentTerms/DirectDebitMandateID", "a mandate"),
+        ("*/*/*/PayerPartyDebtorFinancialAccount", "an account to debit"),
+        ("*/*/*/ApplicableTradeSettlementFinancialCard", "a card"),
+        ("*/*/PayerTradeParty", "another payer"),
+    ],
     legal_id: "SpecifiedLegalOrganization/ID",
     other_ids: &["ID", "GlobalID"],
     seller: "*/ApplicableHeaderTradeAgreement/SellerTradeParty",
@@ -130,7 +182,8 @@ const ZUGFERD_1: Syntax = Syntax {
     payee: "*/ApplicableSupplyChainTradeSettlement/PayeeTradeParty",
     amount_due: "*/*/SpecifiedTradeSettlementMonetarySummation/DuePayableAmount",
     prepaid: "*/*/SpecifiedTradeSettlementMonetarySummation/TotalPrepaidAmount",
-    total: Some("*/*/SpecifiedTradeSettlementMonetarySummation/GrandTotalAmount"),
+    total: "*/*/SpecifiedTradeSettlementMonetarySummation/GrandTotalAmount",
+    may_lack_amount_due: true,
     seller: "*/ApplicableSupplyChainTradeAgreement/SellerTradeParty",
     buyer: "*/ApplicableSupplyChainTradeAgreement/BuyerTradeParty",
     ..CII
@@ -152,12 +205,8 @@ impl Syntax {
     pub fn read(&self, root: Node) -> Result<Document, Fault> {
         let optional = |path, what| at_most_one(select(root, path), what);
         let number = one(root, self.number, "invoice number")?;
-        let amount = match self.total {
-            Some(total) if [self.amount_due, self.prepaid].iter().all(|it| select(root, it).is_empty()) => {
-                total
-            }
-            _ => self.amount_due,
-        };
+        let has_only_a_total = [self.amount_due, self.prepaid].iter().all(|it| select(root, it).is_empty());
+        let amount = if self.may_lack_amount_due && has_only_a_total { self.total } else { self.amount_due };
         let amount = one(root, amount, "amount due")?;
         let currency =
             match (currency(one(root, self.currency, "currency")?)?, amount.attribute("currencyID")) {
@@ -174,28 +223,76 @@ impl Syntax {
             accounts: texts(root, account),
         };
         let is_a_test = ["true", "1"].contains(&&*text_at(root, "*/TestIndicator/Indicator"));
+        let due = || self.due.iter().flat_map(|path| select(root, path));
+        // Several days may also be those of discounts.
+        let (instalments, their_days) = self.instalments;
+        let further_days = due().filter(|_| select(root, instalments).len() > 1);
+        let payee = optional(self.payee, "payee")?.and_then(|payee| self.third_party(payee, seller));
         Ok(Document {
             line: line_of(number),
             number: text(number),
             currency,
             amount_cents: cents(amount)?,
             prepaid_cents: select(root, self.prepaid).pop().and_then(|it| cents(it).ok()).unwrap_or(0),
+            amounts: self.amounts(root, cents(amount)?),
             issued: earliest(optional(self.issued, "date of issue")?)?,
-            due: earliest(self.due.iter().flat_map(|path| select(root, path)))?,
+            due: earliest(due())?,
+            schedule: days(their_days.iter().flat_map(|path| select(root, path)).chain(further_days))?,
             type_code: optional(self.type_code, "type")?.map(text).unwrap_or_default(),
             is_a_credit_note: root.has_tag_name("CreditNote"),
             no_debt: is_a_test.then(|| "test".to_owned()),
             terms: whole_texts(root, self.terms),
             notes: whole_texts(root, self.notes),
             may_be_paid: None,
-            means: whole_texts(root, self.means),
+            means: texts(root, self.means),
+            hindrance: self.hindrances.iter().find(|(path, _)| is_filled(root, path)).map(|it| it.1),
             preceding: select(root, self.preceding).into_iter().map(text).collect(),
             seller: trader(seller, self.accounts[0]),
             buyer: trader(buyer, self.accounts[1]),
-            payee: (optional(self.payee, "payee")?.and_then(|payee| self.third_party(payee, seller)))
-                .or_else(|| is_assigned(root).then(|| "a factor".to_owned())),
+            is_assigned: is_assigned(root),
+            payees: Vec::from_iter(payee),
             references: texts(root, self.payment_reference),
         })
+    }
+
+    /// By rule BR-CO-16, with the taxes that UBL lets a buyer withhold.
+    fn amounts(&self, root: Node, due: i64) -> Amounts {
+        let sum = |path| figure(&select(root, path));
+        // An amount may be given again in the currency of the tax.
+        let first = |path| select(root, path).first().and_then(|it| figure(&[*it]));
+        let prepaid = first(self.prepaid).unwrap_or(0);
+        let rounding = first(self.rounding).filter(|it| it.abs() <= ROUNDING).unwrap_or(0);
+        let withheld: i128 = self.withheld.iter().filter_map(|it| sum(it)).sum();
+        // That profile of Factur-X has no place for what is prepaid.
+        let is_minimal =
+            text_at(root, "*/GuidelineSpecifiedDocumentContextParameter/ID").ends_with(":minimum");
+        let total = first(self.total).map(|it| if is_minimal { it.min(due.into()) } else { it });
+        let mut amounts = Amounts::of(due, total, prepaid + withheld - rounding);
+        if sum(self.prepayments).is_some_and(|it| it != prepaid) {
+            amounts.allow_none_of(select(root, self.prepayments));
+        }
+        amounts.check_payments(&select(root, self.instalments.0), due);
+        amounts.allow_none_of(self.unknown_amounts(root));
+        amounts
+    }
+
+    /// Both syntaxes end the name of every amount with that word.
+    fn unknown_amounts<'a>(&self, root: Node<'a, 'a>) -> Vec<Node<'a, 'a>> {
+        let (mut unknown, mut parents) = (Vec::new(), vec![root]);
+        while let Some(parent) = parents.pop() {
+            for child in parent.children().filter(Node::is_element) {
+                let name = child.tag_name().name();
+                let is_it = |known: &str| {
+                    known == name || known.split_once('/') == Some((parent.tag_name().name(), name))
+                };
+                if name.ends_with("Amount") {
+                    unknown.extend((!self.known_amounts.split(' ').any(is_it)).then_some(child));
+                } else if !self.lines.split(' ').any(is_it) {
+                    parents.push(child);
+                }
+            }
+        }
+        unknown
     }
 
     /// The payee's name, unless it is the seller under any of its names or ids, or is no more than a placeholder.
@@ -206,7 +303,7 @@ impl Syntax {
         };
         let agree = |theirs: Vec<String>, ours: Vec<String>| {
             (!theirs.is_empty() && !ours.is_empty())
-                .then(|| theirs.iter().any(|it| ours.iter().any(|own| is_same_name(it, own))))
+                .then(|| theirs.iter().any(|it| ours.iter().any(|own| is_same_name_in_any_order(it, own))))
         };
         let agree_in = |paths: &[&str]| agree(values(payee, paths), values(seller, paths));
         let vat_id = |party| Vec::from_iter(Some(self.id_of(party)).filter(|it| !is_filler(it)));

@@ -12,11 +12,11 @@ use super::sides::side_of_label;
 use super::sums::{Sum, spread};
 use super::units::{NAMESAKES, UNMISTAKABLE, end_in_a_nations_currency, is_scale, is_unit};
 use super::wording::{
-    self, asides, currency_alone_in, ends_in_a_unit, has_a_firms_name, has_a_scale_in_digits, is_a_remark,
-    is_plain, may_name_unit, wording,
+    self, JOINT, asides, currency_alone_in, ends_in_a_unit, has_a_firms_name, has_a_scale_in_digits,
+    is_a_remark, is_plain, may_name_unit, wording,
 };
 use super::{Row, Table};
-use crate::meaning::Meaning;
+use crate::meaning::{Meaning, says_ended};
 use crate::money::{Amount, CODES, currency_named_in, denotes, is_sign, parse_amount, without_side};
 use crate::settings::key;
 use crate::words::{WordList, may_be_in_a_name, words};
@@ -293,10 +293,15 @@ impl Table<'_> {
             self.outline.roles.iter().rposition(|role| *role == Role::Entry).unwrap_or(self.body.len());
         let sole_heading = self.sole_heading(footnotes);
         let of_currencies = self.outline.groups.iter().filter(|it| self.heads_rows(it));
-        let mut headings = HashSet::new();
-        let is_by_currency = of_currencies
-            .filter(|it| headings.insert(it.heading))
-            .any(|it| self.currency_of_heading(it.heading).is_some());
+        let headings = HashSet::<_>::from_iter(of_currencies.map(|it| it.heading));
+        let is_by_currency = headings.iter().any(|it| self.currency_of_heading(it).is_some());
+        // A word that we do not know may be a town or a unit. So a layout's headings are asked about once.
+        let as_asked = |text: &str| wording(text).to_uppercase();
+        let answers = Side::BOTH.into_iter().flat_map(|side| self.reader.settings.notes(side.into()));
+        let answers = answers.filter(|it| it.1 == Meaning::Debt).flat_map(|it| it.0.value.split(JOINT));
+        let answers = HashSet::<_>::from_iter(answers.map(as_asked));
+        let are_headings_known =
+            self.layout.is_known_report || headings.iter().any(|it| answers.contains(&as_asked(it)));
         // A workbook can repeat one long text in every row for a few bytes.
         let mut seen = HashSet::new();
         for group in self.outline.groups.iter().filter(|it| seen.insert((it.heading, it.start > footnotes))) {
@@ -310,7 +315,11 @@ impl Table<'_> {
                     let is_no_name = sole_heading == Some(group.start)
                         || (is_by_currency && self.heads_rows(group))
                         || (NAMESAKES.has(group.heading) && found.of_heading[group.start].is_none());
-                    self.is_a_remark(group, is_no_name)
+                    let is_a_status =
+                        Meaning::of_status(group.heading).is_some() || says_ended(group.heading).is_some();
+                    let is_asked =
+                        !(are_headings_known || is_a_status || found.of_heading[group.start].is_some());
+                    self.is_a_remark(group, is_no_name || is_asked)
                 };
                 texts.push((group.heading.to_owned(), is_doubtful));
             }

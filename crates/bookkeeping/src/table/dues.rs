@@ -20,6 +20,7 @@ static PLAIN_DATES: WordList = WordList::new(
     "DATA DATO FECHA FECHAFACTURA FECHADEFACTURA DATEFACTURE DATEDEFACTURE DATAFATTURA DATADOCUMENTO FACTUURDATUM \
      FAKTURADATUM FAKTURADATO DATUMRACUNA DOCDATE INVDATE ISSUED",
 );
+static BARE_DATES: WordList = WordList::new("DATE DATUM DATA DATO FECHA");
 /// Parts of a header under which a number may be a day.
 pub(super) static DAY_WORDS: WordList =
     WordList::new("DATE DATUM DATA DATO FECHA VTO VENC SCAD VALUT TERMIN EXPIR");
@@ -47,6 +48,7 @@ impl Dues {
             tomorrow.is_some_and(|day| cells(body, column).any(|it| is_after(it, day)))
                 || issued.is_some_and(|issued| has_terms(body, column, issued))
         };
+        let is_alone = |column| (0..header.cells.len()).all(|it| it == column || !mostly(body, it, is_date));
         let may_be_due = |&column: &usize| {
             let name = &header.cells[column];
             // A layout that is built in has its own header for them.
@@ -59,7 +61,9 @@ impl Dues {
             } else if is_only(name, &EVENTS, &[&PAYING, &MATTERS, &PARTICULARS]) {
                 false
             } else if is_of_issue(name) || (ENDED.is_in(name) && !SETTLING.is_in(name) && !DUE.is_in(name)) {
-                lies_ahead(column) && is_of_issue(name)
+                // A bare `Date` may hold due dates that have all passed, unless it is said to be that of issue.
+                let is_bare = BARE_DATES.has(name) && issued == Some(column) && mostly(body, column, is_date);
+                (is_bare && is_alone(column)) || (lies_ahead(column) && is_of_issue(name))
             } else if mostly(body, column, is_date) {
                 issued.is_none_or(|issued| body.iter().any(|row| may_be_later(row, column, issued)))
             } else {

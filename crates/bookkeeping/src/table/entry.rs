@@ -100,6 +100,8 @@ impl Table<'_> {
             amends: Vec::new(),
             follows: Vec::new(),
             prepaid_cents: 0,
+            unexplained: None,
+            way: self.way_of(row),
             may_be_paid: key(cell(Field::Status)) == MAY_BE_PAID,
             is_guessed: false,
         };

@@ -29,11 +29,16 @@ pub(super) static PAYING: WordList = WordList::new(
     "PAYMENT PAY PMT ZAHLUNG ZAHL PAIEMENT REGLEMENT PAGAMENTO PAGO BETALING BETAAL BETALNING MAKSU PLACANJA PLACILA \
      PŁATNOSCI PLATNOSCI ZAPŁATY UHRADY PLATBY FIZETESI PLATA MAKSE",
 );
-/// Beside a word for paying, they say how or when an unpaid invoice is to be paid.
+/// Beside a word for paying, they say by what means an unpaid invoice is to be paid.
+static MEANS: WordList = WordList::new(
+    "METHOD MEANS MODE TYPE ART WEG WEISE MODALITE MODALITA MOYEN FORMA MEDIO METODO MODO TIPO WIJZE SATT MATE MADE \
+     TAPA NACIN SPOSOB ZPUSOB MOD MODALITATE VIIS",
+);
+/// Or on what terms.
+static TERMS: WordList = WordList::new("TERM BEDINGUNG KONDITION CONDITION CONDIZIONI CONDITIE VILLKOR EHTO");
+/// Or when, and under which reference.
 static WAYS: WordList = WordList::new(
-    "TERM METHOD MEANS MODE TYPE ID REF REFERENCE RUN DAYS ART WEG WEISE FRIST ZIEL TERMIN BEDINGUNG KONDITION \
-     REFERENZ MODALITE MODALITA MOYEN DELAI CONDITION CONDIZIONI FORMA MEDIO METODO MODO TIPO PLAZO WIJZE TERMIJN \
-     CONDITIE KENMERK SATT VILLKOR MATE MADE TAPA EHTO NACIN SPOSOB ZPUSOB MOD MODALITATE VIIS IBAN PLANNED EXPECTED",
+    "ID REF REFERENCE RUN DAYS FRIST ZIEL TERMIN REFERENZ DELAI PLAZO TERMIJN KENMERK IBAN PLANNED EXPECTED",
 );
 /// Other things that befall an open invoice. Their status or type is not the invoice's.
 pub(super) static MATTERS: WordList = WordList::new(
@@ -75,7 +80,9 @@ pub(super) static OPEN: WordList = WordList::new(
      PENDIENTE PENDING OPENSTAAND LIKVIDACI POZOSTAJE",
 );
 /// Of one that may instead be what was due at first.
-pub(super) static TO_PAY: WordList = WordList::new("DUE MONTANTDU TOPAY ZUZAHLEN APAYER DAPAGARE TEBETALEN");
+pub(super) static TO_PAY: WordList = WordList::new(
+    "DUE MONTANTDU TOPAY ZUZAHLEN APAYER DAPAGARE APAGARE APAGAR NETPAYABLE DOZAPŁATY TEBETALEN",
+);
 /// Of an invoice that has been paid or has gone.
 pub(super) static ENDED: WordList = WordList::new(
     "PAID SETTLE CLEARED CLEARING CLRNG CLOSED CANCEL VOID REVERSED REVERSAL DELETED WRITTENOFF WRITEOFF CREDITED \
@@ -129,7 +136,20 @@ pub(super) fn is_of_another_matter(header: &str) -> bool {
 
 /// Such as `Payment terms` or `Forma de pago`.
 pub(super) fn is_of_how_to_pay(header: &str) -> bool {
-    is_made_of(header, &WAYS, &[&PAYING]) && is_made_of(header, &PAYING, &[&WAYS])
+    let ways = [&MEANS, &TERMS, &WAYS];
+    is_made_of(header, &PAYING, &ways)
+        && ways.iter().any(|it| is_made_of(header, it, &[&PAYING, &MEANS, &TERMS, &WAYS]))
+}
+
+/// Such as `Payment method`, `Zahlweg` or `Method`.
+pub(super) fn is_of_means(header: &str) -> bool {
+    let is_one = is_only(header, &MEANS, &[&PAYING]) && is_only(header, &PAYING, &[&MEANS]);
+    is_one || ["METHOD", "MEANS"].contains(&&*key(header))
+}
+
+/// Such as `Payment terms` or `Terms`.
+pub(super) fn is_of_terms(header: &str) -> bool {
+    is_made_of(header, &TERMS, &[&PAYING])
 }
 
 /// Such as `Cost centre` or `Buchungstext`.

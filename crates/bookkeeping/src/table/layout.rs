@@ -41,7 +41,7 @@ struct Preset {
 
 /// That of the Python module's files. No mapping applies to it, since one for another file may name some of its columns.
 const OWN_HEADER: [&str; 7] = ["side", "counterparty", "number", "amount", "name", "issued", "due"];
-const OWN_EXTRAS: [&str; 3] = ["currency", "ledger_id", "status"];
+const OWN_EXTRAS: [&str; 4] = ["currency", "ledger_id", "status", "means"];
 
 const PRESETS: [Preset; 4] = [
     Preset {

@@ -8,26 +8,35 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
+use jiff::civil::Date;
 
 use super::cells::{NO, has_cents, has_digits, is_nothing};
 use super::contents::{Contents, is_label, says_debt};
 use super::headers::{
-    ENDED, EVENTS, OPEN, TO_PAY, TYPES, is_of_another_matter, is_of_how_to_pay, is_of_particulars, is_only,
-    may_be_of_statuses,
+    ENDED, EVENTS, OPEN, TO_PAY, TYPES, is_of_another_matter, is_of_how_to_pay, is_of_means,
+    is_of_particulars, is_of_terms, is_only, may_be_of_statuses,
 };
 use super::layout::{Style, is_date};
 use super::lowering::SIDES;
+use super::means::{give_credit, is_paid_later};
 use super::{Row, Table};
-use crate::meaning::{MEANS, Meaning, says_ended, says_ended_or_how_paid, says_paid};
+use crate::meaning::{DEBITS, MEANS, Meaning, is_negation, says_ended, says_ended_or_how_paid, says_paid};
 use crate::money::{CODES, without_side};
 use crate::record::Kind;
 use crate::settings::key;
+use crate::terms::due_by;
 use crate::words::{WordList, is_same_name, words};
 use crate::{Field, Problem, Question};
 
 /// Parts of a header under which a figure may be a payment.
 static PAYMENTS: WordList = WordList::new(
     "PAYMENT RECEIVED APPLIED ALLOCATED CREDIT ZAHLUNG ZAHLDATUM PAIEMENT PAYE PAGAMENT PAGO BETALING",
+);
+/// Parts of a header under which a figure is kept back from the amount.
+static WITHHELD: WordList =
+    WordList::new("WITHHOLD WITHHELD RETENTION RETAINAGE RITENUT RETENCION RETENUE EINBEHALT QUELLENSTEUER");
+static REMARKS: WordList = WordList::new(
+    "NOTE NOTIZ COMMENT KOMMENTAR REMARK BEMERKUNG ANMERKUNG COMMENTAIRE REMARQUE OBSERVACION OPMERKING UWAGI",
 );
 static VALID: WordList = WordList::new("ACTIVE AKTIV VALID APPROVED POSTED GEBUCHT FREIGEGEBEN");
 /// Words in a header under which digits may be a code, as they may under a type's. Elsewhere they count something.
@@ -43,7 +52,7 @@ const ZERO: &str = "zero";
 const STRUCK: &str = "struck through";
 /// A column of codes has no more values, and none longer.
 const MAX_CODES: usize = 4;
-const MAX_CODE_CHARS: usize = 3;
+pub(super) const MAX_CODE_CHARS: usize = 3;
 /// Each row that waits has a copy of each question.
 const MAX_QUESTIONS: usize = 3;
 
@@ -72,8 +81,14 @@ pub(super) enum Column {
     Labels,
     /// Only a cell that says so itself counts.
     Other,
-    /// Likewise, whatever else it holds: `Payment method`.
+    /// Likewise, whatever else it holds: `Payment reference`.
     Terms,
+    /// Such as `Payment method`. Whatever is not understood may be a payment on buying.
+    Means,
+    /// Likewise `Payment terms`.
+    Conditions,
+    /// Such as `Notes`, before the firm has said that nothing there marks a row.
+    Remarks,
     /// Such as `Delivery status`. Only a cell that speaks of a payment counts.
     OtherMatter,
 }
@@ -116,6 +131,7 @@ impl Table<'_> {
                 (Column::Payments, Some(Contents::Labels)) if !cells(at).into_iter().any(has_digits) => {
                     Column::Labels
                 }
+                (Column::Other, _) if self.has_unasked_remarks(at, &cells(at)) => Column::Remarks,
                 _ => column,
             };
             let is_answered = |cell: &str| answered.iter().any(|it| it.eq_ignore_ascii_case(cell));
@@ -127,6 +143,14 @@ impl Table<'_> {
             MarkColumn { at, column, is_taken_off: !asked.is_empty() && self.is_taken_off(at), asked }
         });
         marks.filter(|it| !it.asked.is_empty()).collect()
+    }
+
+    /// Whether it has a person's notes on only some rows, and the firm has not said of any that it marks nothing.
+    fn has_unasked_remarks(&self, at: usize, cells: &HashSet<&str>) -> bool {
+        let header = &self.header.cells[at];
+        is_only(header, &REMARKS, &[])
+            && cells.contains("")
+            && !self.answers.has_only_debts_under(&self.asked_as(at))
     }
 
     /// The amount's column if it says on which side of an account a row stands, or else one that says only that.
@@ -211,12 +235,21 @@ impl Table<'_> {
             || is_only(header, &MEANS, &[]);
         if self.sides == Some(at) {
             Column::Sides
+        } else if header == Question::MEANS || DEBITS.is_in(header) {
+            // Our own column, or one of direct debits, only keeps a bill out of payment runs.
+            Column::Terms
+        } else if is_of_means(header) {
+            Column::Means
+        } else if is_of_terms(header) {
+            Column::Conditions
         } else if is_of_another_matter(header) {
             Column::OtherMatter
         } else if is_of_how_to_pay(header)
             || (cells.iter().any(|it| !it.is_empty()) && self.entries().all(is_the_firms))
         {
             Column::Terms
+        } else if WITHHELD.is_in(header) && self.entries().any(|row| self.amount_in(row, at).is_ok()) {
+            Column::Payments
         } else if may_be_of_statuses(header) {
             Column::Status
         } else if has_ended && !is_past {
@@ -358,6 +391,7 @@ impl Table<'_> {
                 Question::REPEATED,
                 Question::MARKS,
                 Question::SERIES,
+                Question::MEANS,
             ]
             .map(key)
             .contains(&name) =>
@@ -406,11 +440,26 @@ impl Column {
             Self::Open if !is_yes(cell) && !says_open() => Some(cell.to_owned()),
             Self::OtherMatter => says_ended(cell).filter(|it| words(it).iter().any(|word| says_paid(word))),
             Self::Terms => says_ended(cell),
+            Self::Means => says_ended(cell).or_else(|| (!is_paid_later(cell)).then(|| cell.to_owned())),
+            Self::Conditions => says_ended(cell).or_else(|| (!give_credit(cell)).then(|| cell.to_owned())),
+            Self::Remarks => says_ended_or_how_paid(cell)
+                .or_else(|| is_an_unknown_remark(cell).then(|| words(cell).join(" "))),
             Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other => {
                 says_ended_or_how_paid(cell)
             }
         }
     }
+}
+
+/// Unlike a reference, a status of an open bill, terms, its delivery, or what is said to be not so or not yet.
+fn is_an_unknown_remark(cell: &str) -> bool {
+    let words = words(cell);
+    let is_a_reference = words.len() < 2 && (words.is_empty() || has_digits(cell));
+    !(is_a_reference
+        || is_nothing(cell)
+        || says_debt(cell)
+        || words.iter().any(|it| is_negation(it) || EVENTS.has(it)))
+        && due_by(cell, Date::ZERO).is_none()
 }
 
 fn is_yes(cell: &str) -> bool {

@@ -13,6 +13,7 @@ mod layout;
 mod list;
 mod lowering;
 mod marks;
+mod means;
 mod numbers;
 mod outline;
 mod parts;
@@ -37,6 +38,8 @@ use self::headings::Headings;
 use self::layout::{Layout, Style};
 pub use self::list::{List, read_contacts, whole_number};
 use self::marks::{MarkColumn, side_in};
+use self::means::MeansColumn;
+pub(crate) use self::outline::is_of_sums;
 use self::outline::{Outline, Role};
 use self::questions::Answers;
 use self::rows::DELIMITERS;
@@ -184,6 +187,7 @@ impl Reader<'_> {
             common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
             currencies: Currencies::default(),
             marks: Vec::new(),
+            means: Vec::new(),
             other_side: None,
         };
         table.sides = table.find_sides();
@@ -191,6 +195,7 @@ impl Reader<'_> {
         table.currencies = table.find_currencies(sheet, titles, &sums);
         table.other_side = table.find_other_side();
         table.marks = table.find_marks();
+        table.means = table.find_means();
 
         let footnotes =
             body.iter().zip(&outline.roles).rev().take_while(|(_, role)| matches!(role, Role::Heading(_)));
@@ -252,6 +257,7 @@ struct Table<'a> {
     common_width: Option<usize>,
     currencies: Currencies,
     marks: Vec<MarkColumn>,
+    means: Vec<MeansColumn>,
     /// See [`Self::find_other_side`].
     other_side: Option<usize>,
 }

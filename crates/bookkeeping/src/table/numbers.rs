@@ -2,21 +2,26 @@
 //!
 //! They are left out without an error, since other firms choose numbers and an error stops all sending.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use super::headers::PAYING;
 use super::marks::{CREDIT_CODES, CREDIT_NAMES};
 use super::outline::{BALANCES, is_of_sums};
 use super::{Entry, Table};
 use crate::credits::LOWERING_WORDS;
+use crate::date::is_date_word;
 use crate::meaning::{CREDIT_TYPES, says_ended};
 use crate::record::{Kind, Parties};
 use crate::settings::key;
-use crate::words::words;
+use crate::words::{WordList, words};
 use crate::{Field, Problem, Question};
 
 /// As in `Nota di credito`.
 const MAX_NAME_WORDS: usize = 3;
+/// More letters are a word, such as `Miete`.
+const MAX_SERIES_LETTERS: usize = 4;
+static OF_BILLS: WordList =
+    WordList::new("INV IN BILL NO NR N RE RG RN R ER AR RECH F FA FAC FACT FAT FATT FT FV FAK");
 
 impl Table<'_> {
     /// Debts are positive by now. A row that a total counts is no sum itself.
@@ -32,6 +37,10 @@ impl Table<'_> {
             HashMap::<_, _>::from_iter(answers.map(|(it, is_debt)| ((it.among, key(&it.value)), *is_debt)));
         // Such a file tells its credits apart by itself.
         let has_types = self.layout.columns.contains_key(&Field::Type) || self.layout.is_known_report;
+        // Where no credit has a sign or a type, it may have only a series of its own.
+        let may_hide_credits =
+            !has_types && !self.layout.is_sign_known && entries.iter().all(|it| it.record.amount_cents >= 0);
+        let odd = if may_hide_credits { odd_series(entries) } else { HashMap::new() };
         for Entry { at, record, .. } in entries {
             let number = self.layout.cell(&self.body[*at], Field::Number);
             let Parties::Ledger { side, .. } = record.parties else { continue };
@@ -41,7 +50,7 @@ impl Table<'_> {
             let words = || number.split(|c: char| !c.is_alphabetic()).filter(|it| !it.is_empty());
             let series = words().map(key).find_map(|word| match answers.get(&(side.into(), word.clone())) {
                 Some(&is_debt) => (!is_debt).then_some(None),
-                None => (!has_types && CREDIT_CODES.has_exactly(&word))
+                None => ((!has_types && CREDIT_CODES.has_exactly(&word)) || odd.get(at) == Some(&word))
                     .then(|| Some(Question::new(side, Question::SERIES, &word))),
             });
             // `TOTAL-7` is one of a series.
@@ -59,6 +68,32 @@ impl Table<'_> {
             record.is_guessed = true;
         }
     }
+}
+
+/// By their places, the rows in a series that is not known, and is not the main one of their account.
+fn odd_series(entries: &[Entry]) -> HashMap<usize, String> {
+    let mut accounts = HashMap::<_, BTreeMap<String, Vec<usize>>>::new();
+    for Entry { at, record, .. } in entries.iter().filter(|it| it.record.kind == Kind::Invoice) {
+        let Parties::Ledger { side, other } = &record.parties else { continue };
+        let series = words(&record.number).first().map(|it| key(it)).filter(|it| {
+            key(&record.number).starts_with(it)
+                && it.len() <= MAX_SERIES_LETTERS
+                && !OF_BILLS.has_exactly(it)
+                && !is_date_word(it)
+        });
+        let account = accounts.entry((*side, key(&other.id), key(&other.name))).or_default();
+        account.entry(series.unwrap_or_default()).or_default().push(*at);
+    }
+    let mut odd = HashMap::new();
+    for account in accounts.values().filter(|it| it.len() > 1) {
+        for (series, rows) in account.iter().filter(|(series, _)| !series.is_empty()) {
+            let is_main = account
+                .iter()
+                .all(|(other, theirs)| other == series || (!other.is_empty() && theirs.len() < rows.len()));
+            odd.extend(rows.iter().filter(|_| !is_main).map(|&at| (at, series.clone())));
+        }
+    }
+    odd
 }
 
 /// Or as a payment. A `Progress payment` is a bill.

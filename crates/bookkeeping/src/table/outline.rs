@@ -301,7 +301,7 @@ fn find_sums_by_amount(roles: &mut [Role], body: &[Row], layout: &Layout) {
     }
 }
 
-pub(super) fn is_of_sums(word: &str) -> bool {
+pub(crate) fn is_of_sums(word: &str) -> bool {
     TOTAL_WORDS.has(word) || SUBTOTAL_WORDS.has(word) || key(word) == "GRAND"
 }
 

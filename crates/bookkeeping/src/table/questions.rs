@@ -65,6 +65,12 @@ impl<'a> Answers<'a> {
             && self.marks_under(header).is_empty()
     }
 
+    /// Whether it has answered for some value under this header, and has called none of them no debt.
+    pub fn has_only_debts_under(&self, header: &str) -> bool {
+        let mut answered = self.listed.iter().chain(self.settings.meanings.iter().map(|it| &it.0));
+        answered.any(|it| key(&it.column) == key(header)) && self.marks_under(header).is_empty()
+    }
+
     /// Puts one question in the place of all those about a side's marks.
     pub fn join_questions(&self, side: Side, entries: &mut [Entry]) {
         let asked = self.asked.borrow();

@@ -45,7 +45,7 @@ static TIME_WORDS: WordList = WordList::new(
 );
 /// Wordings are asked about together up to this length. Each row that waits has a copy of the question.
 const MAX_JOINED_BYTES: usize = 200;
-const JOINT: &str = " / ";
+pub(super) const JOINT: &str = " / ";
 
 /// Whether it may name a scale, or a currency other than `own`.
 pub(super) fn may_name_unit(text: &str, own: &str) -> bool {

@@ -200,6 +200,10 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         Doubt::CameOverdue => {
             write!(f, "was overdue when its e-invoice was first found, so it may have been paid")
         }
+        Doubt::Unexplained => write!(f, "has an e-invoice whose amounts do not add up"),
+        Doubt::Ordered => {
+            write!(f, "has a payment that your ledger has ordered. Give that payment's file to `pay`")
+        }
         Doubt::Inherited => write!(f, "was in doubt before this program was upgraded"),
     }
 }

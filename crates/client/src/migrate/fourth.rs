@@ -421,6 +421,7 @@ impl From<Files> for rules::Files {
             einvoices: old.einvoices,
             references: old.references,
             collected: old.collected,
+            transfers: BTreeSet::new(),
             evidence: old.evidence.into_iter().map(Into::into).collect(),
             closed: old.closed,
             respelled: old.respelled,
@@ -460,6 +461,7 @@ impl From<Export> for rules::Export {
             side: old.side,
             guessed: old.guessed,
             unclear: old.unclear,
+            ordered: BTreeSet::new(),
             contents: old.contents,
         }
     }

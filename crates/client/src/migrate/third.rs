@@ -486,6 +486,7 @@ impl From<Files> for rules::Files {
             respelled: files.respelled,
             references: BTreeSet::new(),
             collected: BTreeSet::new(),
+            transfers: BTreeSet::new(),
             has_a_booking_row: files.has_a_booking_row.0.unwrap_or(false),
             outside_due: None,
         }

@@ -200,10 +200,16 @@ impl Sheet {
         count
     }
 
-    /// Any file can mark a bill. Only a person takes that back, by sending its e-invoice without the mark.
+    /// Any file can mark a bill. Only a person takes that back, by sending its e-invoice without the mark, or by an
+    /// answer about its list's means of payment.
     fn note_who_collects(&mut self, files: &Files) {
         for key in files.einvoices.iter().filter(|_| files.sender == Sender::Person).map(Key::of) {
-            self.rows.entry(key).and_modify(|row| row.is_collected = false);
+            // The mark may be its list's, which an addition lacks.
+            let is_all = |row: &Row| files.extent != Extent::Addition || row.exported.is_none();
+            self.rows.entry(key).and_modify(|row| row.is_collected &= !is_all(row));
+        }
+        for &key in &files.transfers {
+            self.rows.entry(key).and_modify(|row| row.is_collected &= row.einvoice.is_some());
         }
         files.collected.iter().for_each(|&key| self.row(key).is_collected = true);
     }

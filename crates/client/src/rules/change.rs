@@ -200,8 +200,10 @@ pub struct Files {
     pub einvoices: Vec<Invoice>,
     /// What those ask a payment to quote, beside their numbers.
     pub references: BTreeSet<(Key, String)>,
-    /// The bills among them that are paid by direct debit.
+    /// The bills that are not paid by a plain transfer.
     pub collected: BTreeSet<Key>,
+    /// Those of the lists with a means of payment that the firm has said is one.
+    pub transfers: BTreeSet<Key>,
     /// See [`Evidence`].
     pub evidence: Vec<Evidence>,
     /// The invoices that a table's row shows as paid or cancelled.
@@ -274,6 +276,8 @@ pub enum EvidenceKind {
     /// A bank entry whose party need not be its payee, such as a payment service. It counts only as a payment to each firm
     /// that has an invoice of just its amount.
     PassedOver,
+    /// An e-invoice whose amounts do not add up. Its one word is its own number, and it concerns no other.
+    Unexplained,
 }
 
 impl Files {
@@ -346,6 +350,8 @@ pub struct Export {
     pub guessed: BTreeSet<Key>,
     /// Where it has a row that is not understood and may lower a debt. Those invoices wait for as long as it does.
     pub unclear: BTreeSet<Scope>,
+    /// The bills whose payment the ledger has ordered. Only a proposal or a table can pay those.
+    pub ordered: BTreeSet<Key>,
     /// A hash of its contents alone, if it is a file.
     pub contents: Option<u32>,
 }

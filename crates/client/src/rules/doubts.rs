@@ -26,6 +26,8 @@ pub enum Doubt {
     LateSetoff(RunId),
     /// Later files, which were not taken, lack it or show less.
     LowerSince,
+    /// Its e-invoice does not add up, so its amount is only the most that may be open.
+    Unexplained,
     /// A payment did not fit.
     Payment {
         /// Its date.
@@ -76,13 +78,16 @@ pub enum Doubt {
     Inherited,
     /// A program first found its e-invoice well after that was due.
     CameOverdue,
+    /// Its ledger has ordered its payment, whose file may go to the bank at any time.
+    Ordered,
 }
 
 impl Doubt {
     /// Whether the amount itself is in doubt, as of a debt that is billed anew without its setoffs. Then
     /// a person must say what is open.
     pub fn needs_open(self) -> bool {
-        self.is_of_pay() || matches!(self, Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince)
+        self.is_of_pay()
+            || matches!(self, Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince | Self::Unexplained)
     }
 
     /// Only a word on its own number ends those.
@@ -97,7 +102,7 @@ impl Doubt {
 
     /// To say that a list is up to date says nothing of what is not understood, or lies beside it.
     pub(super) fn ends_by_a_list_as_stated(self) -> bool {
-        !self.is_of_evidence() && !self.is_of_pay() && self != Self::UnclearRow
+        !self.is_of_evidence() && !self.is_of_pay() && !matches!(self, Self::UnclearRow | Self::Ordered)
     }
 }
 

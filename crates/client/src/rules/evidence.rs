@@ -98,7 +98,16 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
     }
     let mut misfits = BTreeMap::<(Scope, bool), Stop>::new();
     for (evidence, is_news) in all.iter().zip(sheet.seen.note(&all)) {
-        if !is_news {
+        if evidence.kind == EvidenceKind::Unexplained {
+            for key in Vec::from_iter(named(sheet, evidence)) {
+                let row = sheet.row(key);
+                // A list knows better, and so does a person who has seen these figures.
+                if row.exported.is_none() && (is_news || new.contains(&key) || !row.is_confirmed) {
+                    row.doubt(Doubt::Unexplained);
+                }
+            }
+            continue;
+        } else if !is_news {
             // A payment may come before the second of its bills.
             let named = BTreeSet::from_iter(named(sheet, evidence));
             let how = how_it_closes(sheet, evidence, &named, facts);
@@ -117,7 +126,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
                 let is_on_account = evidence.partner.is_some() && named(sheet, evidence).next().is_none();
                 Doubt::Payment { day, cents: evidence.cents, is_on_account }
             }
-            EvidenceKind::Unread => Doubt::Unread(day),
+            EvidenceKind::Unread | EvidenceKind::Unexplained => Doubt::Unread(day),
         };
         let scopes = take(sheet, evidence, files, facts);
         if scopes.is_empty() {
@@ -132,6 +141,13 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
     }
     for ((scope, _), stop) in misfits {
         sheet.stop_with(scope, stop, given.day);
+    }
+    for (key, row) in &mut sheet.rows {
+        if listed.ordered.contains(key) {
+            row.doubt(Doubt::Ordered);
+        } else if listed.fresh.contains(key) {
+            row.doubts.remove(&Doubt::Ordered);
+        }
     }
     // A confirmation answers until a list has new contents.
     let unclear = |key: &Key| key.scopes().iter().any(|it| listed.unclear.contains(it));

@@ -24,6 +24,8 @@ pub(super) struct Listed {
     pub gone: HashMap<Key, u64>,
     /// See [`Export::unclear`].
     pub unclear: HashSet<Scope>,
+    /// See [`Export::ordered`].
+    pub ordered: HashSet<Key>,
 }
 
 /// What the lists said before the ones that are being read.
@@ -66,6 +68,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
         }
     }
     let unclear = files.exports.iter().flat_map(|it| &it.unclear).copied().collect();
+    let ordered = files.exports.iter().flat_map(|it| &it.ordered).copied().collect();
     let may_be_older = exports::may_be_older(sheet, files);
     let mut ages = Ages::of(sheet, files, unread);
     let restated = exports::read(sheet, files, facts);
@@ -86,7 +89,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
     let new = restated.iter().filter(|key| !was_listed.contains_key(key)).copied().collect();
     let has_gone = |(key, _): &(Key, u64)| sheet.rows.get(key).is_none_or(|row| row.exported.is_none());
     let gone = was_listed.into_iter().filter(has_gone).collect();
-    Listed { restated, new, fresh: ages.fresh, gone, unclear }
+    Listed { restated, new, fresh: ages.fresh, gone, unclear, ordered }
 }
 
 /// Notes what has risen or returned. A list with new contents also speaks for what evidence has taken out.

@@ -152,7 +152,7 @@ impl Doubt {
             | Self::StillListed
             | Self::BilledAnew
             | Self::AnotherId => Word::LowerAmount,
-            Self::OldList | Self::CameOverdue => Word::Ledger,
+            Self::OldList | Self::CameOverdue | Self::Ordered => Word::Ledger,
             // A figure is worked out from what is booked.
             Self::NotItsRemainder { .. } | Self::Beside => Word::Bare,
             _ => Word::Amount,

@@ -192,6 +192,8 @@ function worded({ among, column, value }) {
   if (column === "note") return [`Among ${among}, the file says “${value}”`, `Amounts are in plain ${firm.currency}`, "They are not"];
   if (column === "due") return [`Among ${among}, the dates under “${value}”`, "Due dates", "Something else"];
   if (column === "text") return [`E-invoices that say “${value}”`, "Are open, and payable at once", "Stay out"];
+  if (column === "means") return [`Bills that have “${value}”`, "Are paid by one transfer", "Stay out of payment runs"];
+  if (column === "payee") return [`The payee “${value}”`, "Is the seller", "Is somebody else"];
   if (column === "series") return [`Among ${among}, the numbers with “${value}”`, "Debts", "Credits"];
   if (column === "marks") return [`Among ${among}, the marks “${value}”`, "Debts, but for those with their own answer", "Asked one by one"];
   if (column === "repeated") return [`Among ${among}, rows with one number and one amount differ in “${value}”`, "They add up", "Each is the whole invoice"];
