@@ -1,8 +1,8 @@
-//! Keeps a run that does not fit in memory from killing this server again and again.
+//! Keeps a run from killing this server again and again.
 //!
-//! The kernel gives no warning, and the forecast is too generous to refuse any but a hopeless run on its word. So a server notes on its disk
-//! where it takes a run up. If it keeps starting in that same run, it stays out for a time, and says why. That time grows
-//! while the run does not get on.
+//! One death is a crash, and changes nothing. Memory is bounded by measuring it: see [`MemoryNeed`]. But other programs,
+//! or a limit that no process can read, may leave less. So a server that keeps dying as a member first asks for its
+//! lightest load, and then waits. A wait grows only after it has been sat out in vain, so crashes cost next to nothing.
 
 use std::{
     fs, io,
@@ -14,25 +14,34 @@ use gridlock_platform::clock;
 use gridlock_protocol::{RunId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::measure::memory::MemoryNeed;
+use crate::measure::{intervals, memory::MemoryNeed};
 
 const FILE: &str = "tries";
-const FIRST_PAUSE: Duration = Duration::from_mins(1);
+/// After so many in a run, a server asks for one shard on each of its machines.
+const DEATHS_OF_A_STRAIN: u32 = 2;
+/// After so many without a checkpoint between them, it waits.
+const DEATHS_OF_A_PAUSE: u32 = 3;
 const PAUSE_GROWTH: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_hours(4);
-/// So many may have other causes.
-const FREE_DEATHS: u32 = 2;
-/// If the forecast is beyond the limit, each counts as so many.
-const WEIGHT_WHEN_SHORT: u32 = 2;
+
+/// How much an end says about the next try.
+#[derive(Clone, Copy)]
+struct Cause {
+    deaths: u32,
+    first_pause: Duration,
+}
+
+const UNKNOWN: Cause = Cause { deaths: 1, first_pause: intervals::LEAST_LENGTH };
+/// The limit was reached, or the forecast is beyond it.
+const LACK_OF_MEMORY: Cause = Cause { deaths: DEATHS_OF_A_STRAIN, first_pause: Duration::from_mins(1) };
 
 /// A run, and the checkpoint that it lacks.
 type Point = (RunId, u32);
 
-/// What earlier processes have left.
 pub(crate) struct Deaths {
     path: PathBuf,
-    earlier: Option<Note>,
-    started_at: Instant,
+    note: Option<Note>,
+    paused_at: Instant,
     written: Option<Note>,
 }
 
@@ -40,12 +49,12 @@ pub(crate) struct Deaths {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Note {
     point: Point,
-    /// How many processes have taken the run up there.
-    tries: u32,
-    /// Whoever restarts a server in its pause wants it to try at once.
-    is_pausing: bool,
-    /// Whether one of them had several shards on a machine.
-    was_crowded: bool,
+    in_the_run: u32,
+    at_the_point: u32,
+    /// The pause that is due.
+    pause: Duration,
+    /// The last that was sat out.
+    waited: Duration,
 }
 
 /// Says that the server whose runner has this `dir` is ending for a known reason, and so has not died of a run.
@@ -56,59 +65,70 @@ pub fn note_orderly_stop(dir: &Path) {
 impl Deaths {
     pub fn read(dir: &Path) -> Self {
         let path = dir.join(FILE);
-        let earlier = fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
-        Self { path, earlier, started_at: clock::now(), written: None }
+        let note = fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
+        Self { path, note, paused_at: clock::now(), written: note }
     }
 
-    /// Notes that this server takes a run up at `point`, or says why it will not yet.
+    /// Says why this server will not take the run up at `point` yet, if so.
     pub fn admit(&mut self, point: Point, need: MemoryNeed) -> io::Result<()> {
-        let earlier = self.earlier.filter(|note| note.point.0 == point.0);
-        let deaths = earlier.map_or(0, |note| note.tries);
-        let weight = if need.is_beyond_the_limit() { WEIGHT_WHEN_SHORT } else { 1 };
-        let longest_pause = match earlier {
-            _ if !need.may_not_fit() => Duration::ZERO,
-            Some(note) if note.point != point => FIRST_PAUSE,
-            _ => LONGEST_PAUSE,
-        };
-        let pause = pause_after(deaths.saturating_mul(weight)).min(longest_pause);
-        let is_pausing =
-            clock::since(self.started_at) < pause && earlier.is_some_and(|note| !note.is_pausing);
-        let was_crowded = self.written.or(earlier).is_some_and(|it| it.point.0 == point.0 && it.was_crowded);
-        let tries = deaths.saturating_add((!is_pausing).into());
-        self.write(Note { point, tries, is_pausing, was_crowded });
-        if !is_pausing {
-            return Ok(());
+        let in_the_run = self.note.filter(|it| it.point.0 == point.0).map_or(0, |it| it.in_the_run);
+        let fresh =
+            Note { point, in_the_run, at_the_point: 0, pause: Duration::ZERO, waited: Duration::ZERO };
+        let note = self.note.insert(self.note.filter(|it| it.point == point).unwrap_or(fresh));
+        if clock::since(self.paused_at) < note.pause {
+            let how_likely = if need.is_beyond_the_limit() { "probably" } else { "perhaps" };
+            let reason = format!(
+                "it keeps failing at one point of this run, {how_likely} for lack of memory. {need}. \
+                 It stays out for {} s, or until it is restarted",
+                note.pause.as_secs()
+            );
+            self.stand_down();
+            return Err(io::Error::other(reason));
         }
-        let how_likely = if need.is_beyond_the_limit() { "probably" } else { "perhaps" };
-        Err(io::Error::other(format!(
-            "it has died {deaths} times in this run, {how_likely} for lack of memory. {need}. \
-             It stays out for {} min, or until it is restarted",
-            pause.as_secs() / 60
-        )))
+        note.waited = note.waited.max(std::mem::take(&mut note.pause));
+        Ok(())
     }
 
-    /// Notes that this server is about to run several shards on a machine.
-    pub fn note_crowding(&mut self) {
-        if let Some(note) = self.written {
-            self.write(Note { was_crowded: true, ..note });
-        }
+    /// From now until it [stands down](Self::stand_down), a death counts.
+    pub fn take_part(&mut self, need: MemoryNeed) {
+        let cause = if need.is_beyond_the_limit() { LACK_OF_MEMORY } else { UNKNOWN };
+        self.write(self.note.map(|note| note.after(cause)));
     }
 
-    /// The run in which an earlier process has died after that. A limit that the server cannot see shows only so.
-    pub fn died_crowded_in(&self) -> Option<RunId> {
-        self.earlier.filter(|note| note.was_crowded).map(|note| note.point.0)
+    /// Whoever restarts a server in its pause wants it to try at once, so that is not written.
+    pub fn stand_down(&mut self) {
+        self.write(self.note.map(|note| Note { pause: Duration::ZERO, ..note }));
     }
 
-    fn write(&mut self, note: Note) {
-        if self.written.replace(note) != Some(note) {
+    /// This server has left an attempt, which would otherwise have killed it.
+    pub fn note_the_limit_reached(&mut self) {
+        self.note = self.note.map(|note| note.after(LACK_OF_MEMORY));
+        self.paused_at = clock::now();
+    }
+
+    /// The run in which it asks for its lightest load.
+    pub fn strained_in(&self) -> Option<RunId> {
+        self.note.filter(|note| note.in_the_run >= DEATHS_OF_A_STRAIN).map(|note| note.point.0)
+    }
+
+    fn write(&mut self, note: Option<Note>) {
+        if let Some(note) = note.filter(|&note| self.written.replace(note) != Some(note)) {
             fs::write(&self.path, encode(&note)).ok();
         }
     }
 }
 
-fn pause_after(deaths: u32) -> Duration {
-    let Some(further) = deaths.checked_sub(FREE_DEATHS + 1) else { return Duration::ZERO };
-    FIRST_PAUSE.saturating_mul(PAUSE_GROWTH.saturating_pow(further))
+impl Note {
+    fn after(self, cause: Cause) -> Self {
+        let at_the_point = self.at_the_point.saturating_add(cause.deaths);
+        let pause = self.waited.saturating_mul(PAUSE_GROWTH).clamp(cause.first_pause, LONGEST_PAUSE);
+        Self {
+            in_the_run: self.in_the_run.saturating_add(cause.deaths),
+            at_the_point,
+            pause: if at_the_point < DEATHS_OF_A_PAUSE { Duration::ZERO } else { pause },
+            ..self
+        }
+    }
 }
 
 #[cfg(test)]
@@ -125,9 +145,7 @@ mod tests {
     use gridlock_sharing::ServerId;
 
     use super::*;
-    use crate::{
-        Config, HeldBook, Host, Middleware, Runner, host::POLL, measure::memory::memory_bytes, testing,
-    };
+    use crate::{Config, HeldBook, Host, Middleware, Runner, host::POLL, testing};
 
     /// A server with too little memory, whose log waits for a committee.
     #[derive(Default)]
@@ -186,6 +204,10 @@ mod tests {
             }
             std::thread::sleep(POLL);
         }
+        // It ends as if it were killed now.
+        let note = fs::read(dir.join(FILE)).unwrap();
+        drop(runner);
+        fs::write(dir.join(FILE), note).unwrap();
         String::new()
     }
 
@@ -218,47 +240,61 @@ mod tests {
         );
     }
 
-    const LARGE: MemoryNeed = MemoryNeed { bytes: 8 << 30, limit_bytes: Some(16 << 30) };
+    const AMPLE: MemoryNeed = MemoryNeed { bytes: 8 << 30, limit_bytes: Some(16 << 30) };
+    const SHORT: MemoryNeed = MemoryNeed { limit_bytes: Some(4 << 30), ..AMPLE };
 
-    /// Whether each of a row of processes, which start at these checkpoints, takes part at once.
-    fn admitted<const N: usize>(need: MemoryNeed, checkpoints: [u32; N]) -> [bool; N] {
-        let dir = tempfile::tempdir().unwrap();
-        checkpoints.map(|checkpoint| {
-            let mut deaths = Deaths::read(dir.path());
-            (0..5).all(|_| deaths.admit((RunId::FIRST, checkpoint), need).is_ok())
-        })
-    }
-
-    #[test]
-    fn a_server_stays_out_after_three_deaths_or_two_that_were_forecast_until_it_is_restarted() {
-        assert_eq!(admitted(LARGE, [1; 6]), [true, true, true, false, true, false]);
-        assert_eq!(admitted(MemoryNeed { limit_bytes: Some(4 << 30), ..LARGE }, [1; 3]), [true, true, false]);
-    }
-
-    #[test]
-    fn an_orderly_stop_is_no_death() {
-        let dir = tempfile::tempdir().unwrap();
-        for _ in 0..9 {
-            assert!(Deaths::read(dir.path()).admit((RunId::FIRST, 1), LARGE).is_ok());
-            note_orderly_stop(dir.path());
+    /// A process that takes the run up at this `checkpoint`, and is killed. Gives the pause that it was due, in seconds.
+    fn die(dir: &Path, need: MemoryNeed, checkpoint: u32, sits_it_out: bool) -> u64 {
+        let (mut deaths, point) = (Deaths::read(dir), (RunId::FIRST, checkpoint));
+        let is_pausing = deaths.admit(point, need).is_err();
+        let pause = deaths.note.unwrap().pause;
+        if sits_it_out || !is_pausing {
+            deaths.paused_at -= pause;
+            deaths.admit(point, need).unwrap();
+            deaths.take_part(need);
         }
+        pause.as_secs()
     }
 
-    #[test]
-    fn deaths_do_not_count_in_a_small_run() {
-        assert_eq!(admitted(MemoryNeed { bytes: memory_bytes(1000, 1, 1), ..LARGE }, [1; 9]), [true; 9]);
-    }
-
-    #[test]
-    fn a_checkpoint_between_deaths_leaves_their_count_and_only_keeps_the_pause_from_growing() {
-        assert_eq!(admitted(LARGE, [1, 2, 3, 4, 5, 6]), [true, true, true, false, true, false]);
+    fn pauses<const N: usize>(need: MemoryNeed, checkpoints: [u32; N], sits_them_out: bool) -> [u64; N] {
         let dir = tempfile::tempdir().unwrap();
+        checkpoints.map(|checkpoint| die(dir.path(), need, checkpoint, sits_them_out))
+    }
+
+    #[test]
+    fn crashes_cost_an_interval_at_most_however_many_they_are() {
+        assert_eq!(pauses(AMPLE, [1, 2, 3, 4, 5, 6, 7, 8, 8, 8], true), [0; 10]);
+        assert_eq!(pauses(AMPLE, [1; 8], false), [0, 0, 0, 2, 0, 2, 0, 2]);
+    }
+
+    #[test]
+    fn a_pause_grows_only_while_waiting_does_not_help() {
+        assert_eq!(pauses(AMPLE, [1, 1, 1, 1, 1, 1, 2], true), [0, 0, 0, 2, 8, 32, 0]);
+        assert_eq!(pauses(SHORT, [1; 3], true), [0, 0, 60]);
+        assert_eq!(pauses(SHORT, [1; 5], false), [0, 0, 60, 0, 60]);
+    }
+
+    #[test]
+    fn the_second_death_in_a_run_asks_for_the_lightest_load_whatever_checkpoints_come_between() {
+        let dir = tempfile::tempdir().unwrap();
+        let strains = [1, 5].map(|checkpoint| {
+            die(dir.path(), AMPLE, checkpoint, true);
+            Deaths::read(dir.path()).strained_in()
+        });
+        assert_eq!(strains, [None, Some(RunId::FIRST)]);
         let mut deaths = Deaths::read(dir.path());
-        deaths.earlier =
-            Some(Note { point: (RunId::FIRST, 1), tries: 5, is_pausing: false, was_crowded: false });
-        let mut reason = |point| deaths.admit(point, LARGE).map_err(|error| error.to_string());
-        assert!(reason((RunId::FIRST, 1)).unwrap_err().contains("for 16 min"));
-        assert!(reason((RunId::FIRST, 2)).unwrap_err().contains("for 1 min"));
-        assert_eq!(reason((RunId(2), 1)), Ok(()));
+        deaths.admit((RunId(2), 0), AMPLE).unwrap();
+        assert_eq!(deaths.strained_in(), None);
+    }
+
+    #[test]
+    fn neither_an_orderly_stop_nor_the_death_of_a_stand_by_counts() {
+        let dir = tempfile::tempdir().unwrap();
+        for is_orderly in [false, false, false, true, true, true] {
+            let mut deaths = Deaths::read(dir.path());
+            assert!(deaths.admit((RunId::FIRST, 1), SHORT).is_ok() && deaths.strained_in().is_none());
+            deaths.take_part(SHORT);
+            if is_orderly { note_orderly_stop(dir.path()) } else { deaths.stand_down() }
+        }
     }
 }

@@ -17,7 +17,10 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{
     circuit::{Circuit, Start},
     links::{Session, Wanted},
-    measure::{crowding::Crowding, memory::MEMORY_LIMIT_BYTES},
+    measure::{
+        crowding::Crowding,
+        memory::{MEMORY_LIMIT_BYTES, resident_bytes},
+    },
 };
 
 /// Answers an authenticated peer's request for a file.
@@ -64,6 +67,11 @@ pub trait Middleware: Send + Sync {
     /// The most memory that this process may use.
     fn memory_limit_bytes(&self) -> Option<u64> {
         *MEMORY_LIMIT_BYTES
+    }
+
+    /// The memory that it uses now.
+    fn resident_bytes(&self) -> Option<u64> {
+        resident_bytes()
     }
 
     /// Answers a request for a file.

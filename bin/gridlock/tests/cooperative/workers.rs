@@ -277,7 +277,7 @@ fn mistakes_in_setting_up_a_worker_are_named() {
 
 /// It has one machine, and the other four have two. Its memory has no limit that it can see.
 #[test]
-fn a_server_forecasts_the_shards_that_it_will_run_and_gets_only_one_after_it_has_died_with_two() {
+fn a_server_forecasts_the_shards_that_it_will_run_and_gets_only_one_after_it_has_died_twice_with_two() {
     let night = Night::with(2);
     let small = ServerId::ALL[0];
     let forecast = || {
@@ -290,10 +290,12 @@ fn a_server_forecasts_the_shards_that_it_will_run_and_gets_only_one_after_it_has
     wait_for("a forecast for two shards", || forecast() > 800 << 20);
     night.simulate("--steps close");
 
-    night.wait_for_a_checkpoint_of_attempt(0);
-    assert!(night.log(small).contains("shards=2 workers=[]"));
-    night.cluster.kill(&[small]);
-    night.cluster.start(small).unwrap();
+    for attempt in 0..2 {
+        night.wait_for_a_checkpoint_of_attempt(attempt);
+        assert_eq!(night.log(small).matches("shards=2 workers=[]").count(), attempt + 1);
+        night.cluster.kill(&[small]);
+        night.cluster.start(small).unwrap();
+    }
     night.assert_equals_the_rehearsal();
-    assert_eq!(night.log(small).matches("placed the shards").count(), 1);
+    assert_eq!(night.log(small).matches("placed the shards").count(), 2);
 }

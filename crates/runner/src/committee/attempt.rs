@@ -23,7 +23,10 @@ use crate::{
     },
     context::Context,
     links::{Heartbeats, Links, Meter, Plan},
-    measure::watchdog::{LONGEST_TICK, TICK, Terms, Watchdog, time_to_connect},
+    measure::{
+        memory::is_at_the_limit,
+        watchdog::{LONGEST_TICK, TICK, Terms, Watchdog, time_to_connect},
+    },
     sealed::{checkpoint::SealedPart, input::Books},
 };
 
@@ -114,6 +117,24 @@ impl MemberContext<'_> {
         self.meter.halt(RunFault::Disconnected.by_someone());
     }
 
+    /// A server that leaves the attempt goes on saving books and voting, which one that is killed does not.
+    fn stay_within_the_memory(&self) -> Result<(), Complaint> {
+        let Context { middleware, pages, deaths, .. } = self.cx;
+        let is_full = || is_at_the_limit(middleware.resident_bytes(), middleware.memory_limit_bytes());
+        if is_full() {
+            pages.release_now();
+            if is_full() {
+                tracing::error!(
+                    bytes = middleware.resident_bytes(),
+                    "leaving the committee for lack of memory"
+                );
+                deaths.lock().note_the_limit_reached();
+                return Err(self.local_fault());
+            }
+        }
+        Ok(())
+    }
+
     fn heed_the_watchdog(&self, heartbeats: &mut Heartbeats) -> Result<(), Complaint> {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let mut last = clock::now();
@@ -123,6 +144,7 @@ impl MemberContext<'_> {
         let mut used = used_of_each();
         while let Some((now, attempt)) = computing(self.cx, self.active) {
             self.meter.verdict()?;
+            self.stay_within_the_memory()?;
             let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(LONGEST_TICK);
             let used_before = std::mem::replace(&mut used, used_of_each());
             self.meter.count_processors(tick, used.saturating_sub(used_before));

@@ -23,7 +23,7 @@ use crate::{
         agreement::agree_on_the_medians,
         checkpoint_writer::Work,
         member::{MemberContext, computing},
-        pages::{Allowance, resident_bytes},
+        pages::Allowance,
         party::{Distance, committee_of, complaint_of, tuning_of_a_shard},
     },
     links::{TlsChannel, TlsTransport},
@@ -142,7 +142,7 @@ impl<'a> Evaluator<'a> {
             cx.pages.keep_freed(is_iterating || allowance.is_known());
             // The step comes first, so that every checkpoint is further on than the one before.
             interval.count_step(self.step(run)?);
-            if is_large && !allowance.covers(is_iterating, resident_bytes()) {
+            if is_large && !allowance.covers(is_iterating, cx.middleware.resident_bytes()) {
                 return_freed_pages();
             }
             cx.report.set_step(active.attempt_number, run);

@@ -2,7 +2,7 @@
 //!
 //! A virtual machine may take seconds over the first touch of a few gigabytes, and all five would wait for that.
 
-use gridlock_kernels::memory::KeepFreedPages;
+use gridlock_kernels::memory::{KeepFreedPages, return_freed_pages};
 use gridlock_platform::sync::Mutex;
 
 /// The allocator leaves untouched gaps between large blocks, and would later hand those out first.
@@ -46,6 +46,12 @@ impl Pages {
         self.keep_freed(false);
         self.blocks.lock().clear();
     }
+
+    /// The same at once, with all that has been freed.
+    pub fn release_now(&self) {
+        self.release();
+        return_freed_pages();
+    }
 }
 
 /// How much memory a member may keep from one step to the next: a little more than the descent has needed. Keeping all
@@ -65,13 +71,6 @@ impl Allowance {
         }
         is_iterating || resident.zip(self.0).is_some_and(|(resident, allowed)| resident <= allowed)
     }
-}
-
-/// Of this process. Only Linux tells.
-pub(crate) fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse::<u64>().ok()?;
-    Some(kibibytes << 10)
 }
 
 #[cfg(test)]

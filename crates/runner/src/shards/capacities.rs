@@ -48,14 +48,14 @@ pub(crate) fn keep_telling(cx: &Context) {
 
 fn do_shards_matter(cx: &Context) -> bool {
     let has_heard_of_workers = cx.capacities.0.lock().values().any(|it| it.workers > 0);
-    has_heard_of_workers || !cx.workers.is_empty() || own(cx).died_crowded_in.is_some()
+    has_heard_of_workers || !cx.workers.is_empty() || own(cx).strained_in.is_some()
 }
 
 fn own(cx: &Context) -> Capacity {
     Capacity {
         workers: (cx.workers.machines() - 1) as u8,
         memory_limit_bytes: cx.middleware.memory_limit_bytes(),
-        died_crowded_in: cx.deaths.lock().died_crowded_in(),
+        strained_in: cx.deaths.lock().strained_in(),
     }
 }
 

@@ -13,8 +13,8 @@ pub struct Capacity {
     /// Those that are ready.
     pub(crate) workers: u8,
     pub(crate) memory_limit_bytes: Option<u64>,
-    /// The run in which it has died with several shards on one machine.
-    pub(crate) died_crowded_in: Option<RunId>,
+    /// The run in which it asks for one shard on each machine, since it has died twice or reached its limit.
+    pub(crate) strained_in: Option<RunId>,
 }
 
 /// What each peer has last said, unless a call to it has failed since.

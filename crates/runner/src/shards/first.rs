@@ -29,9 +29,6 @@ pub(crate) fn with_shards(
         return first(control, Fabric::default());
     }
     tracing::info!(shards = placement.shards(), workers = ?placement.workers, "placed the shards");
-    if placement.shards() > placement.machines() {
-        cx.deaths.lock().note_crowding();
-    }
     let assignment = Assignment {
         attempt: attempt.id,
         members: attempt.members(),
@@ -67,7 +64,7 @@ fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placem
     let MemberContext { cx, active, attempt, machines, books, .. } = context;
     let mut workers = cx.workers.offer(active.run, *machines);
     let sizing = capacities::sizing(cx, books.roster.job.slots() as u64, Some(active));
-    let most = usize::from(sizing.most_machines(attempt.members()));
+    let most = usize::from(sizing.most_machines(cx.me, attempt.members()));
     if workers.len() >= most {
         tracing::warn!(most, "leaving workers idle, since another member cannot hold more shards");
         workers.truncate(most - 1);
@@ -75,6 +72,13 @@ fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placem
     let with_all = Placement::agree(control, workers.clone())?;
     if with_all.shards() == 1 {
         return Ok(with_all);
+    }
+    if sizing.declines(attempt.members(), with_all.shards() as u8) {
+        tracing::warn!(
+            shards = with_all.shards(),
+            "leaving the committee to servers that can hold its shards"
+        );
+        return Err(context.local_fault());
     }
     let reaches = reach::judge(context, control, &workers)?;
     let mut reached = Vec::new();

@@ -14,15 +14,24 @@ use crate::measure::memory::{MemoryNeed, memory_bytes};
 /// One server's view of one run.
 pub(crate) struct Sizing {
     me: ServerId,
-    own: Capacity,
     slots: u64,
+    run: Option<RunId>,
     /// The servers that are up.
     up: Servers,
     /// By server.
-    machines: [u8; ServerId::COUNT],
+    capacities: [Capacity; ServerId::COUNT],
+    /// The committees that have wasted nothing in this run.
+    untried: Vec<Servers>,
+    by_limits: Room,
+    by_limits_and_strains: Room,
+}
+
+/// How many shards servers hold.
+struct Room {
+    /// By server.
     most_shards: [u8; ServerId::COUNT],
-    /// The most that some five hold who are up and have wasted nothing in this run.
-    most_of_the_untried: u8,
+    /// The most that some five hold who are up and untried.
+    of_the_untried: u8,
 }
 
 impl Capacity {
@@ -30,16 +39,38 @@ impl Capacity {
         self.workers.min(MOST_SHARDS as u8 - 1) + 1
     }
 
+    fn is_strained_in(self, run: Option<RunId>) -> bool {
+        run.is_some() && self.strained_in == run
+    }
+
     /// One a machine is never refused: fewer would only need more memory.
     fn most_shards(self, slots: u64, run: Option<RunId>) -> u8 {
-        let has_died = run.is_some() && self.died_crowded_in == run;
-        let fits = |&shards: &u8| !has_died && !self.need(slots, shards).is_beyond_the_limit();
+        let fits =
+            |&shards: &u8| !self.is_strained_in(run) && !self.need(slots, shards).is_beyond_the_limit();
         (self.machines() + 1..=MOST_SHARDS as u8).take_while(fits).last().unwrap_or(self.machines())
+    }
+
+    /// The fewest of its machines with which it stays within its limit, or else all.
+    fn fewest_machines(self, slots: u64) -> u8 {
+        let fits = |&machines: &u8| !self.need(slots, machines).is_beyond_the_limit();
+        (1..self.machines()).find(fits).unwrap_or(self.machines())
     }
 
     fn need(self, slots: u64, shards: u8) -> MemoryNeed {
         let bytes = memory_bytes(slots, shards.into(), self.machines().into());
         MemoryNeed { bytes, limit_bytes: self.memory_limit_bytes }
+    }
+}
+
+impl Room {
+    fn new(most_shards: [u8; ServerId::COUNT], untried: &[Servers], up: Servers) -> Self {
+        let room = Self { most_shards, of_the_untried: 1 };
+        let held = untried.iter().filter(|five| five.is_within(up)).map(|&five| room.held_by_all(five));
+        Self { of_the_untried: held.max().unwrap_or(1), ..room }
+    }
+
+    fn held_by_all(&self, committee: Servers) -> u8 {
+        committee.iter().map(|member| self.most_shards[member.index()]).min().unwrap_or(1)
     }
 }
 
@@ -52,60 +83,73 @@ impl Sizing {
         active: Option<&ActiveRun>,
     ) -> Self {
         let capacities = ServerId::ALL.map(|server| heard.get(&server).copied().unwrap_or_default());
-        let mut sizing = Self {
-            me,
-            own: capacities[me.index()],
-            slots,
-            up: heard.keys().copied().collect(),
-            machines: capacities.map(Capacity::machines),
-            most_shards: capacities.map(|it| it.most_shards(slots, active.map(|active| active.run))),
-            most_of_the_untried: 1,
-        };
+        let up = heard.keys().copied().collect();
+        let run = active.map(|active| active.run);
         let is_untried = |&five: &Servers| active.is_none_or(|active| active.has_untried_among(five));
-        let untried = sizing.up.committees_within().filter(is_untried);
-        sizing.most_of_the_untried = untried.map(|five| sizing.held_by_all(five)).max().unwrap_or(1);
-        sizing
+        let untried = Vec::from_iter(Servers::committees().filter(is_untried));
+        let [by_limits, by_limits_and_strains] =
+            [None, run].map(|run| Room::new(capacities.map(|it| it.most_shards(slots, run)), &untried, up));
+        Self { me, slots, run, up, capacities, untried, by_limits, by_limits_and_strains }
     }
 
-    /// The most machines that a member of `committee` should offer: as many shards as each member can hold. But a liar
-    /// can say that it holds few, so that counts only once no untried five hold more.
-    pub fn most_machines(&self, committee: Servers) -> u8 {
-        self.held_by_all(committee).max(self.most_of_the_untried)
+    /// The most machines that a `member` of `committee` should offer: as many shards as each member holds, but no fewer
+    /// than it needs itself. One that is strained gives machines up only for another's limit, which is certain.
+    pub fn most_machines(&self, member: ServerId, committee: Servers) -> u8 {
+        let own = self.capacities[member.index()];
+        let room = if own.is_strained_in(self.run) { &self.by_limits } else { &self.by_limits_and_strains };
+        room.held_by_all(committee)
+            .max(self.held_instead_of(committee, room))
+            .max(own.fewest_machines(self.slots))
+    }
+
+    /// Whether this server should leave a `committee` that has so many `shards`, since it cannot hold them and five others can.
+    pub fn declines(&self, committee: Servers, shards: u8) -> bool {
+        let room = &self.by_limits_and_strains;
+        shards.min(self.held_instead_of(committee, room)) > room.most_shards[self.me.index()]
+    }
+
+    /// A liar can say that it holds few, so that counts only if no untried five hold more. But a committee that has
+    /// wasted time sits only if no untried five have come, whatever they say.
+    fn held_instead_of(&self, committee: Servers, room: &Room) -> u8 {
+        if self.untried.contains(&committee) { room.of_the_untried } else { 1 }
+    }
+
+    fn own(&self) -> Capacity {
+        self.capacities[self.me.index()]
     }
 
     /// The most that this server needs, in any committee that it may sit in.
     pub fn need(&self) -> MemoryNeed {
-        let needs = self.own_shards().map(|shards| self.own.need(self.slots, shards));
+        let needs = self.own_shards().map(|shards| self.own().need(self.slots, shards));
         needs.max_by_key(|need| need.bytes).unwrap_or(self.least_need())
     }
 
     /// What it needs with one shard on each of its machines. No peer's word changes that.
     pub fn least_need(&self) -> MemoryNeed {
-        self.own.need(self.slots, self.own.machines())
+        self.own().need(self.slots, self.own().machines())
     }
 
     /// Whether a committee would give this server more shards than it holds, since five others can do without it.
     pub fn had_better_stand_by(&self) -> bool {
-        self.own_shards().any(|shards| shards > self.most_shards[self.me.index()])
+        self.own_shards().any(|shards| shards > self.by_limits_and_strains.most_shards[self.me.index()])
     }
 
     /// The machines of the member that sets the pace. It is the third fewest, so that two liars cannot lower it.
     pub fn pace_machines(&self) -> u8 {
-        let mut machines = Vec::from_iter(self.up.iter().map(|server| self.machines[server.index()]));
+        let mut machines =
+            Vec::from_iter(self.up.iter().map(|server| self.capacities[server.index()].machines()));
         machines.sort_unstable();
         let of_the_slowest =
             machines.len().checked_sub(MEMBERS).map(|spare| machines[spare.min(WITNESSES - 1)]);
-        of_the_slowest.unwrap_or(self.own.machines())
-    }
-
-    fn held_by_all(&self, committee: Servers) -> u8 {
-        committee.iter().map(|member| self.most_shards[member.index()]).min().unwrap_or(1)
+        of_the_slowest.unwrap_or(self.own().machines())
     }
 
     /// The shards of each committee that this server may sit in.
     fn own_shards(&self) -> impl Iterator<Item = u8> {
         self.up.committees_within().filter(|five| five.contains(self.me)).map(|five| {
-            let offer = |member: ServerId| self.machines[member.index()].min(self.most_machines(five));
+            let offer = |member: ServerId| {
+                self.capacities[member.index()].machines().min(self.most_machines(member, five))
+            };
             shards_for(five.iter().map(offer).collect()) as u8
         })
     }
@@ -119,8 +163,7 @@ mod tests {
     use crate::testing;
 
     const SLOTS: u64 = 29_000_000;
-    const LARGE: Capacity =
-        Capacity { workers: 3, memory_limit_bytes: Some(16 << 30), died_crowded_in: None };
+    const LARGE: Capacity = Capacity { workers: 3, memory_limit_bytes: Some(16 << 30), strained_in: None };
     /// It holds one shard.
     const SMALL: Capacity = Capacity { workers: 0, memory_limit_bytes: Some(14 << 30), ..LARGE };
     const ROOMY: Capacity = Capacity { memory_limit_bytes: Some(32 << 30), ..SMALL };
@@ -151,7 +194,7 @@ mod tests {
     fn a_small_member_lowers_the_shards_if_no_five_can_do_without_it_and_otherwise_stands_by() {
         let outcome = |capacities: &[Capacity]| {
             let sizing = sizing(capacities, None);
-            (sizing.most_machines(first_five()).min(4), sizing.had_better_stand_by())
+            (sizing.most_machines(ServerId::ALL[0], first_five()).min(4), sizing.had_better_stand_by())
         };
         assert_eq!(outcome(&[SMALL, SMALL, SMALL, LARGE, LARGE, LARGE, LARGE]), (1, false));
         assert_eq!(outcome(&[SMALL, LARGE, LARGE, LARGE, LARGE]), (1, false));
@@ -161,7 +204,7 @@ mod tests {
 
     #[test]
     fn two_liars_change_neither_the_shards_nor_the_forecast_of_the_honest() {
-        let dead = Capacity { died_crowded_in: Some(RunId::FIRST), ..ROOMY };
+        let dead = Capacity { strained_in: Some(RunId::FIRST), ..ROOMY };
         let vast = Capacity { workers: u8::MAX, memory_limit_bytes: None, ..LARGE };
         let mut state = RunState::default();
         state.begin(RunId::FIRST);
@@ -169,7 +212,10 @@ mod tests {
             [LARGE, SMALL].into_iter().flat_map(|it| [SMALL, dead, vast].map(|lie| (it, lie)))
         {
             let sizing = sizing(&[honest, honest, honest, lie, lie, honest, honest], state.active());
-            assert_eq!(sizing.most_machines(first_five()).min(honest.machines()), honest.machines());
+            assert_eq!(
+                sizing.most_machines(ServerId::ALL[0], first_five()).min(honest.machines()),
+                honest.machines()
+            );
             assert_eq!(sizing.need().bytes, honest.need(SLOTS, honest.machines()).bytes);
             assert_eq!(sizing.pace_machines(), honest.machines());
         }
@@ -198,6 +244,43 @@ mod tests {
             }
         }
         let sizing = sizing(&[SMALL, LARGE, LARGE, LARGE, LARGE, LARGE, LARGE], state.active());
-        assert_eq!(sizing.most_machines(first_five()), 1);
+        assert_eq!(sizing.most_machines(ServerId::ALL[0], first_five()), 1);
+    }
+
+    /// The shards of the first five.
+    fn shards(sizing: &Sizing) -> usize {
+        let offer = |it: ServerId| {
+            sizing.capacities[it.index()].machines().min(sizing.most_machines(it, first_five()))
+        };
+        shards_for(first_five().iter().map(offer).collect())
+    }
+
+    #[test]
+    fn a_server_that_answers_and_never_sits_keeps_the_shards_high_for_one_declined_attempt_of_a_committee() {
+        let charter = testing::charter(ServerId::ALL.map(|_| "localhost:1".into()));
+        let capacities = [SMALL, LARGE, LARGE, LARGE, LARGE, LARGE];
+        let mut state = RunState::default();
+        state.begin(RunId::FIRST);
+        let untried = sizing(&capacities, state.active());
+        assert_eq!((shards(&untried), untried.declines(first_five(), 4)), (4, true));
+        for vote in [Vote::ready([0; 32]), Vote::Proceed, Vote::Complain(RunFault::Local.by_someone())] {
+            let entry = state.active().unwrap().entry(vote);
+            first_five().iter().for_each(|from| _ = state.apply(&charter, from, &entry));
+        }
+        let tried = sizing(&capacities, state.active());
+        assert_eq!((shards(&tried), tried.declines(first_five(), 4)), (1, false));
+    }
+
+    #[test]
+    fn nobody_gives_up_workers_that_it_needs_and_a_limit_goes_before_a_strain() {
+        let strained = |it| Capacity { strained_in: Some(RunId::FIRST), ..it };
+        let needy = Capacity { memory_limit_bytes: Some(7 << 30), ..LARGE };
+        let mut state = RunState::default();
+        state.begin(RunId::FIRST);
+        let shards = |one, four| shards(&sizing(&[one, four, four, four, four], state.active()));
+        assert_eq!(shards(strained(ROOMY), LARGE), 1);
+        assert_eq!(shards(strained(ROOMY), needy), 4);
+        assert_eq!(shards(strained(ROOMY), strained(LARGE)), 4);
+        assert_eq!(shards(SMALL, strained(LARGE)), 1);
     }
 }

@@ -41,6 +41,8 @@ pub struct Log {
     pub entries: Vec<(ServerId, RunEntry)>,
     pub meddler: Option<Meddler>,
     pub before_serving: Option<BeforeServing>,
+    /// Those whose memory is at its limit.
+    pub full: Servers,
     up: Servers,
     resumed_at: BTreeSet<Counted>,
     roster: Option<Roster>,
@@ -63,6 +65,10 @@ impl Middleware for TestHost {
             Some(tamper) => tampered(links, tamper, |_, _, _| {}),
             None => links,
         }
+    }
+
+    fn resident_bytes(&self) -> Option<u64> {
+        self.memory_limit_bytes().filter(|_| self.log.lock().full.contains(self.me))
     }
 
     fn serve(

@@ -36,6 +36,17 @@ fn two_crashes_cost_an_interval_each() {
     assert_eq!(published.setbacks.intervals_redone, 2);
 }
 
+#[test]
+#[cfg(target_os = "linux")]
+fn a_member_whose_memory_reaches_its_limit_leaves_the_committee_and_stays_up() {
+    let (cooperative, night) = begun();
+    let full = cooperative.next_checkpoint().1.iter().next().unwrap();
+    cooperative.log.lock().full.insert(full);
+    cooperative.check(&night, Servers::ALL);
+    let complaint = Vote::Complain(RunFault::Local.by(full));
+    assert!(cooperative.log.lock().entries.iter().any(|(from, it)| *from == full && it.vote == complaint));
+}
+
 /// The log panics in the thread that submits an entry. Only five are up, so the run needs them all.
 #[test]
 fn a_run_finishes_although_every_members_thread_has_panicked() {

@@ -171,6 +171,10 @@ impl Middleware for Process {
         Duration::ZERO
     }
 
+    fn resident_bytes(&self) -> Option<u64> {
+        None
+    }
+
     fn circuit(&self, fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(fabric, job, start)?))
     }
