@@ -16,6 +16,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     circuit::{Circuit, Start},
+    committee::priority::RaisedPriority,
     links::{Session, Wanted},
     measure::{
         crowding::Crowding,
@@ -62,6 +63,11 @@ pub trait Middleware: Send + Sync {
     fn time_in_queues(&self) -> Duration {
         static CROWDING: LazyLock<Mutex<Crowding>> = LazyLock::new(Mutex::default);
         CROWDING.lock().waited(self.processor_time())
+    }
+
+    /// Puts the calling thread before others, if the system allows that.
+    fn raise_priority(&self) -> Option<RaisedPriority> {
+        RaisedPriority::of_this_thread()
     }
 
     /// The most memory that this process may use.

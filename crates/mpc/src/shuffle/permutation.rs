@@ -86,7 +86,9 @@ pub fn move_words(fabric: &Fabric, vectors: &mut [Vec<u64>], destinations: &[u32
         }
         messages
     };
-    let messages: Vec<_> = vectors.par_iter_mut().map(keep_or_send).collect();
+    // Short ones are done sooner than other cores are woken.
+    let vectors_a_task = CHUNK_ROWS.div_ceil(own.len().max(1));
+    let messages: Vec<_> = vectors.par_iter_mut().with_min_len(vectors_a_task).map(keep_or_send).collect();
     let to_shard = |shard: usize| Vec::from_iter(messages.iter().map(|it| &it[shard][..])).concat();
     let arrived = fabric.all_to_all((0..fabric.shards()).map(to_shard).collect())?;
     drop(messages);
@@ -95,7 +97,7 @@ pub fn move_words(fabric: &Fabric, vectors: &mut [Vec<u64>], destinations: &[u32
         destinations[..own.start].par_iter().chain(&destinations[own.end..]).with_min_len(CHUNK_ROWS);
     let rows: Vec<u32> = of_others.copied().filter(|&row| own.contains(&(row as usize))).collect();
     let count = vectors.len();
-    vectors.par_iter_mut().enumerate().for_each(|(index, vector)| {
+    vectors.par_iter_mut().with_min_len(vectors_a_task).enumerate().for_each(|(index, vector)| {
         let words = arrived.iter().flat_map(|all| &all[index * all.len() / count..][..all.len() / count]);
         words.zip(&rows).for_each(|(&word, &row)| vector[row as usize - own.start] = word);
     });

@@ -19,7 +19,7 @@ use crate::{
         checkpoint_writer::CheckpointWriter,
         compute,
         member::{MemberContext, complain, computing, give_up},
-        party,
+        party, priority,
     },
     context::Context,
     links::{Heartbeats, Links, Meter, Plan},
@@ -44,6 +44,7 @@ pub(crate) fn serve(
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, committee = ?attempt.members(), "selected");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
     let estimate = books.roster.job.estimate().into();
+    let _priority = priority::is_narrow(estimate).then(|| cx.middleware.raise_priority());
     let is_resumed = matches!(start, Start::Checkpoint { .. });
     let context = MemberContext {
         cx,

@@ -8,4 +8,5 @@ pub(crate) mod dealing;
 pub(crate) mod member;
 pub(crate) mod pages;
 pub(crate) mod party;
+pub(crate) mod priority;
 pub mod standalone;

@@ -23,18 +23,31 @@ pub(crate) struct Crowding {
     is_crowded: bool,
     /// Each thread's time in a queue, at the last look.
     delays: BTreeMap<OsString, Duration>,
+    /// Their sum when the window began, and what that had grown by in the one before.
     waited: Duration,
+    growth: Duration,
 }
 
 impl Crowding {
     /// The sum over all threads so far. This process has used `own` processor time.
+    ///
+    /// A look at all threads costs more than a small night's gates. So it looks once a window, and spreads that over the next.
     pub fn waited(&mut self, own: Duration) -> Duration {
         if self.window.is_none_or(|(began, ..)| clock::since(began) >= WINDOW) {
             let read = |path| fs::read_to_string(path).unwrap_or_default();
             let (all, processors) = use_of_our_processors(&read("/proc/stat"), &read("/proc/self/status"));
             self.end_window(clock::now(), all, own, processors);
+            self.count(if self.is_crowded { delays() } else { BTreeMap::new() });
         }
-        self.count(if self.is_crowded { delays() } else { BTreeMap::new() })
+        self.spread(self.window.map_or(WINDOW, |(began, ..)| clock::since(began)))
+    }
+
+    fn spread(&self, age_of_the_window: Duration) -> Duration {
+        self.waited
+            - self
+                .growth
+                .mul_f64(WINDOW.saturating_sub(age_of_the_window).div_duration_f64(WINDOW))
+                .min(self.growth)
     }
 
     fn end_window(&mut self, now: Instant, all: Duration, own: Duration, processors: u32) {
@@ -46,7 +59,8 @@ impl Crowding {
 
     fn count(&mut self, delays: BTreeMap<OsString, Duration>) -> Duration {
         let growth = |(thread, now): (_, &Duration)| now.checked_sub(*self.delays.get(thread)?);
-        self.waited += delays.iter().filter_map(growth).sum();
+        self.growth = delays.iter().filter_map(growth).sum();
+        self.waited += self.growth;
         self.delays = delays;
         self.waited
     }
@@ -109,5 +123,9 @@ mod tests {
         let waited =
             looks.map(|it| crowding.count(it.iter().map(|&(id, time)| (id.into(), WINDOW * time)).collect()));
         assert_eq!(waited.map(|time| time.as_secs()), [0, 2, 3]);
+        assert_eq!(
+            [0, 500, 1500].map(|age| crowding.spread(Duration::from_millis(age)).as_millis()),
+            [2000, 2500, 3000]
+        );
     }
 }

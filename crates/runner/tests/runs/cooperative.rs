@@ -16,7 +16,7 @@ use std::{
 use gridlock_book::FirmTag;
 use gridlock_circuit::Fabric;
 use gridlock_clearing::{Error, Job, Run};
-use gridlock_mpc::Transport;
+use gridlock_mpc::{Member, Transport};
 use gridlock_mpc_harness::{Tamper, tampered, tampered_in_marks};
 use gridlock_platform::{network::Connection, sync::Mutex};
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
@@ -43,6 +43,8 @@ pub struct Log {
     pub before_serving: Option<BeforeServing>,
     /// Those whose memory is at its limit.
     pub full: Servers,
+    /// The nice values with which steps were taken.
+    pub nice_of_steps: BTreeSet<i32>,
     up: Servers,
     resumed_at: BTreeSet<Counted>,
     roster: Option<Roster>,
@@ -69,6 +71,11 @@ impl Middleware for TestHost {
 
     fn resident_bytes(&self) -> Option<u64> {
         self.memory_limit_bytes().filter(|_| self.log.lock().full.contains(self.me))
+    }
+
+    fn step(&self, run: &mut dyn Circuit, member: &mut Member) -> Result<(), Error> {
+        self.log.lock().nice_of_steps.extend(rustix::process::getpriority_process(None));
+        run.step(member)
     }
 
     fn serve(

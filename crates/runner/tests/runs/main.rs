@@ -164,3 +164,15 @@ fn a_run_without_books_is_published() {
     let status = cooperative.runner(ServerId::ALL[0]).status().unwrap();
     assert_eq!((status.run, status.progress), (RunId::FIRST, 1.0));
 }
+
+#[test]
+fn a_narrow_circuit_has_the_highest_priority_that_the_system_allows() {
+    let allowed = std::thread::spawn(|| {
+        let _raised = gridlock_runner::Middleware::raise_priority(&());
+        rustix::process::getpriority_process(None).unwrap()
+    });
+    let (cooperative, night) = (Cooperative::new(Servers::ALL, NEVER), Night::first(FIRMS, Mode::Fixed));
+    cooperative.close(&night);
+    cooperative.check(&night, Servers::ALL);
+    assert_eq!(cooperative.log.lock().nice_of_steps, [allowed.join().unwrap()].into());
+}

@@ -171,6 +171,10 @@ impl Middleware for Process {
         Duration::ZERO
     }
 
+    fn raise_priority(&self) -> Option<gridlock_runner::RaisedPriority> {
+        None
+    }
+
     fn resident_bytes(&self) -> Option<u64> {
         None
     }
