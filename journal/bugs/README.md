@@ -433,6 +433,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [The page weighed a payment without a setoff that came after the drop](a-review-misses-a-later-setoff.md)
 - [A connector booked a run again that was booked by hand or by import](a-run-booked-by-hand-was-booked-again.md)
 - [A run that did not fit in memory killed its servers again and again](a-run-that-does-not-fit-kept-killing.md)
+- [Crashes were taken for a lack of memory, and nights stood still](crashes-were-taken-for-lack-of-memory.md)
 - [A second GnuCash account named Gridlock had the old runs booked again](a-second-account-hid-the-booked-runs.md)
 - [A name's second address was never tried](a-second-address-is-never-tried.md)
 - [Tryton refused a second company's statement as a repeat](a-second-companys-statement-was-refused.md)
@@ -499,6 +500,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Rows that lower an account were dropped, and void ones counted](credit-rows-were-dropped.md)
 - [Four credits and payments lowered nothing](credits-that-lowered-nothing.md)
 - [Servers on crowded hosts fell behind the timetable without a fault](crowded-hosts-were-taken-for-slow-servers.md)
+- [Small nights crawled on busy processors, and stood still under faults](small-nights-crawled-on-busy-processors.md) (partly open)
 - [Deleting an old statement repeated its setoff](deleted-statements-repeat-a-setoff.md)
 - [Enter did not set a pay day](enter-does-not-set-a-pay-day.md)
 - [Erased seeds stayed in the servers' memory](erased-seeds-stay-in-memory.md)

@@ -30,5 +30,6 @@ The worst plan that a search found added 24% to a later night in the model, and 
 - [Committees are chosen by their slowest link](the-slowest-link.md)
 - [Only the honest five know the pace](no-pace-without-the-honest-five.md)
 - [Committees follow each other by lot](committees-by-lot.md)
+- [A narrow circuit goes before the saving of books](a-narrow-circuit-goes-first.md)
 
 Code and data: [`no-pace-without-the-honest-five.patch`](no-pace-without-the-honest-five.patch).

@@ -22,3 +22,4 @@ They do not divide the trips, and they slow a small night. See [workers](../../d
 - [Shards: an operator as several machines](shards.md)
 - [Dealing a pass's columns to the shards](dealing-columns.md)
 - [Shards that every member can hold](shards-that-fit.md)
+- [Memory is measured, and one death says nothing](deaths-and-memory.md)

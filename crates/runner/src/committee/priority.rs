@@ -6,7 +6,8 @@
 use gridlock_rules::run::Work;
 use rustix::process::{getpriority_process, setpriority_process};
 
-const LEAST_NICE: i32 = -20;
+/// Linux gives such a thread nine times the share of another. With more, a crowded server takes too long over a save.
+const LEAST_NICE: i32 = -10;
 /// Wider layers keep processors busy for long, and saves would wait.
 const MOST_BYTES_A_LAYER: u64 = 4096;
 
