@@ -599,3 +599,15 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Payments went by old files](payments-went-by-old-files.md)
 - [A part payment or a part credit was taken for all of its bill](a-part-payment-was-taken-for-all.md)
 - [A paused run blocked every payment](a-paused-run-blocked-every-payment.md) (partly open)
+
+## The record of payments
+
+- [An old book held back every new bill, and lost its suppliers' names](an-old-book-stopped-paying.md)
+- [A run beyond the book's room had no file, and could not be cancelled](a-large-run-lost-its-own-bills.md)
+- [Old payments were forgotten, and paid again](old-payments-were-paid-again.md)
+- [Bank entries beyond 4,096 counted twice](payments-beyond-4096-counted-twice.md)
+- [A payment run without a file was hidden, or had two](a-run-without-a-file-was-hidden.md)
+- [The first account that was seen was trusted](the-first-account-was-trusted.md)
+- [A cash command succeeded although another program had dropped its change](a-dropped-change-was-called-saved.md)
+- [All of an office's clients had one message id](clients-shared-a-message-id.md)
+- [The page offered a cancelled run's file, and misworded two failures](the-page-offered-a-cancelled-file.md)

@@ -42,5 +42,6 @@ A debt that both firms state falsely, or pay without [`pay`](../../docs/paying.m
 - [A series, a reference and an old bill](three-ways-to-settle-twice.md)
 - [One verdict for each bill](one-verdict.md)
 - [A proposal must add up](a-proposal-must-add-up.md)
+- [The record of payments](the-record.md)
 
 Code and data: [`firms-model.patch`](firms-model.patch).

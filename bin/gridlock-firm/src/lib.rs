@@ -29,6 +29,7 @@ mod participation;
 mod partner_list;
 mod paths;
 mod payees;
+mod payment_file;
 mod payment_run;
 mod process;
 mod reading;

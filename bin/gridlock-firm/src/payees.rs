@@ -1,10 +1,12 @@
-//! The account numbers that e-invoices give, and those that payment runs have paid to. They are only in the folder.
+//! How each e-invoice asks to be paid, and to which of its accounts it may be.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
+use gridlock_book::FirmTag;
 use gridlock_bookkeeping::{Import, Payee, plain_iban};
-use gridlock_client::{Firm, rules::Extent};
+use gridlock_client::Firm;
+use gridlock_client::rules::{Extent, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
@@ -20,11 +22,28 @@ pub fn stored(firm: &Firm) -> Payees {
     firm.read_json::<Vec<_>>(PAYEES).ok().flatten().into_iter().flatten().collect()
 }
 
+/// A later copy of a bill does not replace the accounts of an earlier one.
+pub fn with(mut payees: Payees, import: &Import) -> Payees {
+    for (bill, new) in &import.payees {
+        let earlier = payees.insert(bill.clone(), new.clone());
+        payees
+            .entry(bill.clone())
+            .and_modify(|it| earlier.iter().for_each(|earlier| it.compare_with(earlier)));
+    }
+    payees
+}
+
+/// See [`Files::accounts`](gridlock_client::rules::Files::accounts).
+pub fn accounts_in(payees: &Payees) -> BTreeSet<(FirmTag, Vec<String>)> {
+    let with_accounts = payees.iter().filter(|(_, it)| it.all_accounts().next().is_some());
+    with_accounts.map(|((id, _), it)| (FirmTag::of(id), it.accounts.clone())).collect()
+}
+
 /// For files that are being sent.
 pub fn store(firm: &Firm, extent: Extent, import: &Import) -> Result<()> {
     let before = stored(firm);
-    let mut payees = if extent == Extent::Whole { Payees::new() } else { before.clone() };
-    payees.extend(import.payees.clone());
+    let mut payees = with(before.clone(), import);
+    payees.retain(|bill, _| extent != Extent::Whole || import.payees.contains_key(bill));
     if payees != before {
         firm.write_json(PAYEES, &Vec::from_iter(payees))?;
     }
@@ -36,7 +55,7 @@ pub fn store(firm: &Firm, extent: Extent, import: &Import) -> Result<()> {
 pub struct Accounts {
     /// The firm's own.
     pub own: Option<String>,
-    /// For each supplier, the ones that it has been paid to.
+    /// For each supplier, those that release 63808975 had trusted. They count as one more document.
     known: BTreeMap<String, BTreeSet<String>>,
 }
 
@@ -49,14 +68,21 @@ impl Accounts {
         Ok(firm.write_json(ACCOUNTS, self)?)
     }
 
-    /// The account to pay a bill to. Anybody can forge an e-invoice, so it must be one that its supplier has had, or
-    /// that the firm has `accepted`. A new supplier has those of its first bill.
-    pub fn choose(&mut self, supplier: &str, payee: &Payee, accepted: &[String]) -> Option<String> {
-        payee.accounts.first()?;
-        let known =
-            self.known.entry(supplier.to_owned()).or_insert_with(|| payee.accounts.iter().cloned().collect());
-        known.extend(payee.accounts.iter().filter(|it| accepted.contains(it)).cloned());
-        payee.accounts.iter().find(|it| known.contains(*it)).cloned()
+    /// The account to pay a bill to: one that a person has `accepted`, or else that the record allows.
+    pub fn choose(
+        &self,
+        record: &Record,
+        supplier: &str,
+        payee: &Payee,
+        accepted: &[String],
+    ) -> Option<String> {
+        let tag = FirmTag::of(supplier);
+        let is_allowed = |account: &&String| {
+            let was_known = self.known.get(supplier).is_none_or(|it| it.contains(*account));
+            record.allows(tag, account) && (was_known || record.has_paid_to(tag, account))
+        };
+        let accepted = payee.all_accounts().find(|it| accepted.contains(it));
+        accepted.or_else(|| payee.accounts.iter().find(is_allowed)).cloned()
     }
 }
 

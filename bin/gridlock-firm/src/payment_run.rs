@@ -11,7 +11,7 @@ use gridlock_bookkeeping::{
 };
 use gridlock_client::BillToPay;
 use gridlock_client::rules::{
-    Key, NetTransfer, NoFigure, NoTransfers, Paying, PaymentRun, Sheet, Transfer, Transfers,
+    Key, NetTransfer, NoFigure, NoTransfers, Paying, PaymentRun, Record, Row, Sheet, Transfer, Transfers,
 };
 use gridlock_protocol::{Account, Digest, RunId, date_of, day_of};
 use jiff::civil::Date;
@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 use crate::bills::{bills_in, due_day, name, remedy, unsent_files};
 use crate::failure::Failure;
 use crate::payees::{self, Accounts, Payees, iban};
+use crate::payment_file::{self, PaymentFile, Ticket};
 use crate::reading::{Given, short};
 use crate::repeats;
 use crate::report::count;
@@ -37,6 +38,9 @@ pub struct Request {
     pub new_accounts: Vec<String>,
     /// See [`repeats::other_transfers`].
     pub again: Option<String>,
+    /// Nobody would see that its file has gone out before.
+    #[serde(skip)]
+    pub is_unattended: bool,
 }
 
 /// A request that has been read.
@@ -47,8 +51,6 @@ pub struct Plan {
     bills: Vec<BillToPay>,
     form: Form,
     left_out: Vec<Value>,
-    /// Its run, which this then only repeats.
-    pub was_made_before: bool,
 }
 
 enum Form {
@@ -65,8 +67,9 @@ enum Form {
 /// What a request has come to.
 pub struct Written {
     /// Unless nothing is to pay.
-    pub file: Option<String>,
-    pub run: Option<PaymentRun>,
+    pub file: Option<PaymentFile>,
+    /// What to say if there is none.
+    pub why_no_file: &'static str,
     /// Why each bill is left out on which something may be owed.
     pub unpaid: Vec<String>,
     pub report: Value,
@@ -92,17 +95,17 @@ impl Plan {
                 usage("nothing was taken out: with a day give no table. Send it first, or pay by it alone")
             );
         }
-        let mut payees = payees::stored(&session.firm);
-        payees.extend(import.payees.clone());
+        let payees = payees::with(payees::stored(&session.firm), &import);
         let asked = if proposals.is_empty() { &given.sources } else { &proposals };
         let mut files =
             Vec::from_iter(asked.iter().filter(|_| request.due_by.is_none()).map(|it| Digest(it.hash())));
         files.sort();
         let hash = short(Digest::of("gridlock v4 payment run", &(request.due_by.map(day_of), files)));
-        let sheet = session.firm.sheet()?;
-
+        let mut sheet = session.firm.sheet()?;
+        sheet.record.note_documents(payees::accounts_in(&payees), session.firm.today());
         let made = sheet.payment_run(hash);
         ensure!(request.due_by.is_none() || made.is_some() || !sheet.knows_none(), unsent_files());
+        let known = (&sheet.record, made);
 
         let mut left_out = Vec::new();
         let (bills, form) = if let Some(source) = proposals.first() {
@@ -118,7 +121,7 @@ impl Plan {
                 let (counterparty, number) = (it.counterparty.clone(), it.number.clone());
                 (BillToPay { counterparty, number, amount_cents: None }, &*it.name)
             });
-            make_orders(session, &request, bills.collect(), &payees, &mut left_out)?
+            make_orders(session, &request, known, bills.collect(), &payees, &mut left_out)?
         } else {
             let unsent = import.findings.iter().filter(|it| {
                 it.problem.severity() == Severity::LeftOut || matches!(it.problem, Problem::NotAMember(_))
@@ -126,7 +129,7 @@ impl Plan {
             left_out.extend(
                 unsent.map(|it| json!({"code": it.problem.code(), "message": format!("Left out: {it}.")})),
             );
-            make_orders(session, &request, bills_in(&import)?, &payees, &mut left_out)?
+            make_orders(session, &request, known, bills_in(&import)?, &payees, &mut left_out)?
         };
         let mut paying = Paying { request: Some(hash), ..BillToPay::paying(&bills, None) };
         if let Form::Proposal(proposal) = &form {
@@ -134,16 +137,25 @@ impl Plan {
             paying.other_transfers = repeats::other_transfers(proposal, request.again.as_deref())?;
             if made.is_none() && request.again.is_none() {
                 let others = &paying.other_transfers;
-                repeats::ask(proposal, others, sheet.other_transfers.repeats(others, session.firm.today()))?;
+                repeats::ask(proposal, others, sheet.record.repeats(others, session.firm.today()))?;
             }
         }
         paying.booked = session.take_in_to_pay(&given, &import, request.booked_through)?.map(RunId);
-        Ok(Self { paying, bills, form, left_out, was_made_before: made.is_some() })
+        if let Form::Own { orders, .. } = &form {
+            let all = bills.iter().zip(orders).filter(|(_, order)| !order.account.is_empty());
+            paying.accounts = all.map(|(bill, order)| (bill.key(), order.account.clone())).collect();
+        }
+        paying.repeats = !request.is_unattended;
+        paying.ticket = match made {
+            Some(run) if Ticket::of(&session.firm, &run)?.is_some() => run.ticket,
+            _ => Ticket::draw(&session.firm, request.due_by)?,
+        };
+        Ok(Self { paying, bills, form, left_out })
     }
 
     /// Call it once its change is saved, and all runs that had closed by then are over.
     pub fn finish(self, session: &Session, account: &Account) -> Result<Written> {
-        let Self { paying, bills, form, mut left_out, was_made_before } = self;
+        let Self { paying, bills, form, mut left_out } = self;
         let Transfers { run, bills: mut transfers, others } =
             session.firm.transfers(&paying, account)?.map_err(refusal)?;
         let amounts = transfers.iter().map(|it| it.map_or(0, |it| it.cents));
@@ -163,7 +175,7 @@ impl Plan {
                 let amounts = orders.iter().map(|it| it.cents).collect();
                 let orders = run.filter(|_| !orders.is_empty()).map(|run| Orders {
                     run: run.number,
-                    message_id: format!("GL{}-{}-{:08X}", run.number, date_of(run.day), run.request as u32),
+                    message_id: format!("GL{}-{}-{:08X}", run.number, date_of(run.day), run.id),
                     date: date_of(run.day),
                     currency: session.currency().to_owned(),
                     orders,
@@ -186,6 +198,13 @@ impl Plan {
         }
         let total: u128 = transfers.iter().flatten().map(|it| u128::from(it.cents)).sum();
         let in_file = amounts.iter().filter(|&&it| it > 0).count();
+        left_out.extend(of_unwritten_runs(session, run)?);
+        // Every payment file goes out through here.
+        let file = file
+            .zip(run)
+            .map(|(text, run)| PaymentFile::begin(&session.firm, text, run, paying.ticket))
+            .transpose()?;
+        let was_made_before = file.as_ref().is_some_and(|it| !it.is_the_first);
         let mut sentences =
             Vec::from_iter(left_out.iter().filter_map(|it| Some(it["message"].as_str()?.to_owned())));
         if let Some(PaymentRun { number, day, .. }) = run {
@@ -200,9 +219,14 @@ impl Plan {
         sentences.extend(file.is_some().then(|| format!("Its file has {}.", count(in_file, "transfer"))));
         let is_owed =
             |it: &&Value| !["set_off", "credited", "direct_debit"].iter().any(|code| it["code"] == *code);
+        let why_no_file = match left_out.iter().find(is_owed) {
+            Some(_) => "no file was made, and what is left out may still be owed",
+            None => "nothing is left to pay, so no file was written",
+        };
+        // The firm's standing has those.
         let unpaid = left_out
             .iter()
-            .filter(is_owed)
+            .filter(|it| is_owed(it) && it["code"] != "no_file")
             .filter_map(|it| Some(it["message"].as_str()?.to_owned()))
             .collect();
         let report = json!({
@@ -213,8 +237,27 @@ impl Plan {
             "transfers": in_file,
             "left_out": left_out,
         });
-        Ok(Written { file, run, unpaid, report, sentences })
+        Ok(Written { file, why_no_file, unpaid, report, sentences })
     }
+}
+
+/// The bills of this folder's other runs that may have no file.
+fn of_unwritten_runs(session: &Session, own: Option<PaymentRun>) -> Result<Vec<Value>> {
+    let sheet = session.firm.sheet()?;
+    let mut unwritten =
+        HashMap::<_, _>::from_iter(payment_file::unwritten(&session.firm, &sheet.all_payment_runs())?);
+    own.map(|run| unwritten.remove(&run.number));
+    let left_out = |row: &Row| {
+        let (advice, invoice) = (unwritten.get(&row.transfer()?.run)?, row.invoice.clone()?);
+        let bill =
+            BillToPay { counterparty: invoice.counterparty, number: invoice.number, amount_cents: None };
+        Some(omission(
+            &bill,
+            "no_file",
+            &format!("it is in an earlier run. {}", advice.trim_end_matches('.')),
+        ))
+    };
+    Ok(sheet.rows.values().filter_map(left_out).collect())
 }
 
 /// Lowers the figures of a proposal's bills to what its transfers, with these new amounts, pay on them.
@@ -288,6 +331,7 @@ fn read_proposal(
 fn make_orders(
     session: &Session,
     request: &Request,
+    (record, made): (&Record, Option<PaymentRun>),
     asked: Vec<(BillToPay, &str)>,
     payees: &Payees,
     left_out: &mut Vec<Value>,
@@ -306,10 +350,16 @@ fn make_orders(
         .context("nothing was taken out")?;
     let (mut bills, mut orders) = (Vec::new(), Vec::new());
     let unknown = Payee::default();
+    let of_the_run =
+        record.payments().filter(|it| it.1.zip(made).is_some_and(|(run, made)| run.number == made.number));
+    let paid_to = HashMap::<_, _>::from_iter(of_the_run.flat_map(|it| it.2).map(|it| (it.key, &it.account)));
     for (bill, name) in asked {
         let id = normalise_firm_id(&bill.counterparty);
         let payee = payees.get(&(id.clone(), normalise_number(&bill.number))).unwrap_or(&unknown);
-        let account = match (accounts.choose(&id, payee, &accepted), payee.accounts.first()) {
+        let as_before =
+            paid_to.get(&bill.key()).and_then(|it| payee.all_accounts().find(|own| it.as_ref() == Some(own)));
+        let chosen = as_before.cloned().or_else(|| accounts.choose(record, &id, payee, &accepted));
+        let account = match (chosen, payee.all_accounts().next()) {
             (Some(account), _) => account,
             _ if payee.is_collected => String::new(),
             (None, None) if request.is_csv => String::new(),
@@ -318,9 +368,10 @@ fn make_orders(
                 left_out.push(omission(&bill, "no_account", why));
                 continue;
             }
-            (None, Some(new)) => {
+            (None, Some(_)) => {
+                let given = Vec::from_iter(payee.all_accounts().map(String::as_str)).join(" or ");
                 let why = format!(
-                    "its account {new} is not the one that this supplier had. Ask the supplier, and then give it as a new account (--new-account)"
+                    "its account {given} may not be this supplier's: its documents and earlier payments disagree, or this computer lacks some. Ask the supplier, and then give it as a new account (--new-account)"
                 );
                 left_out.push(omission(&bill, "changed_account", &why));
                 continue;
@@ -395,6 +446,9 @@ fn omission_of_unclear(transfer: &gridlock_bookkeeping::Transfer) -> Value {
 
 fn refusal(why: NoTransfers) -> Failure {
     match why {
+        NoTransfers::Waits(why @ NoFigure::NotSaved) => {
+            Failure::new(why.code(), "this was not saved, so give the bank nothing. Ask again")
+        }
         NoTransfers::Waits(why) => Failure::new(
             why.code(),
             format!("the bills are taken out, but one cannot be paid yet: {why}. {}", remedy(why)),
@@ -403,7 +457,7 @@ fn refusal(why: NoTransfers) -> Failure {
             "payment_run_outdated",
             format!(
                 "that is payment run {number} of {}, and its file cannot be written again: your files have since shown \
-                 some of its bills as paid, lower or in doubt, or this computer lacks their accounts. If the bank has never \
+                 some of its bills as paid, lower or in doubt, or this computer lacks their accounts or its record. If the bank has never \
                  carried it out, cancel it (`pay --cancel {number}`)",
                 date_of(day)
             ),

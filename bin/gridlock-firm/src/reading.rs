@@ -180,6 +180,7 @@ pub fn files_at(
             .collect(),
         collected: import.collected.iter().map(|(id, number)| key(Side::Payable, id, number)).collect(),
         transfers: import.transfers.iter().map(|(id, number)| key(Side::Payable, id, number)).collect(),
+        accounts: crate::payees::accounts_in(&import.payees),
         evidence: all,
         outside_due: import.outside.iter().map(crate::bills::due_day).min(),
         has_a_booking_row: import.booked_through.is_some(),

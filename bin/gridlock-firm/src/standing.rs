@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::participation::Participation;
+use crate::payment_file;
 use crate::report::{self, count};
 use crate::session::Session;
 use crate::taking_part::Outlook;
@@ -39,6 +40,8 @@ pub struct Standing {
     pub run_in_doubt: Option<RunId>,
     pub unreadable_runs: Vec<RunId>,
     pub outlook: Option<Outlook>,
+    /// See [`payment_file::unwritten`].
+    unwritten_runs: Vec<(u32, String)>,
     currency: String,
 }
 
@@ -133,6 +136,7 @@ impl Standing {
             run_in_doubt: pending.run_in_doubt,
             unreadable_runs: firm.unreadable_runs()?,
             outlook: saved.map(|book| Outlook::of(firm, book)).transpose()?,
+            unwritten_runs: payment_file::unwritten(firm, &pending.payment_runs)?,
             currency: currency.to_owned(),
         })
     }
@@ -164,6 +168,7 @@ impl Standing {
             note("from_elsewhere", report::FROM_ELSEWHERE);
         }
         self.news.iter().map(Matter::of).for_each(|matter| note(matter.code, &matter.message));
+        self.unwritten_runs.iter().for_each(|(_, sentence)| note("not_paid", sentence));
         self.refunds.iter().for_each(|it| note("refund", &report::describe_refund(it, &self.currency)));
         self.run_in_doubt
             .into_iter()

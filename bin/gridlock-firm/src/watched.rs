@@ -23,7 +23,8 @@ pub struct Done {
     pub told_through: Option<RunId>,
     /// The last run that `clients --send` has written to `to-book`, or passed.
     pub filed_through: Option<RunId>,
-    /// The requests for payment runs that `clients` has made and not written to `to-bank`, each with its day.
+    /// The requests for payment runs that `clients` of release 63808975 had not written to `to-bank`, each with its day.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub unwritten_requests: BTreeMap<u64, Date>,
     /// Where the last round with files looked for them. See [`Paths::kept_in`].
     pub paths: Paths,
@@ -61,8 +62,10 @@ impl Done {
         read_note(firm, DONE)
     }
 
+    /// An office may have filed statements since a `watch` read these notes.
     pub fn store(&self, firm: &Firm) -> Result<()> {
-        Ok(firm.write_json(DONE, self)?)
+        let filed_through = self.filed_through.max(Self::of(firm).ok().and_then(|it| it.filed_through));
+        Ok(firm.write_json(DONE, &Self { filed_through, ..self.clone() })?)
     }
 
     pub fn has_another_stamp_than(&self, paths: &Paths) -> bool {

@@ -13,6 +13,9 @@
 //! before-restore-<time>/     the records that were here then, as a firm's folder of their own
 //! queue/<n>.<kind>           each change that is in no saved book yet
 //! notes/<n>.<entry>          what the application keeps about such a change, unless that is rejected
+//! payments/<n>-<hash>        each entry of the record of payments, which is never changed or removed
+//! overflow/<id>.<version>    what the newest book has had no room for
+//! tickets/<ticket>.json      what the application keeps about each payment run that was asked for here
 //! news/<digest>.json         what the firm must be told, until it has been shown
 //! admitted/<sequence>.json   the newest book, and those that may be in a run to come
 //! books/<id>.book            those, and each statement's, with its seeds and without its backup's padding
@@ -70,6 +73,9 @@ pub const NEWS: &str = "news";
 pub const NOTES: &str = "notes";
 pub const ADMITTED: &str = "admitted";
 pub const SETOFFS: &str = "setoffs";
+pub const PAYMENTS: &str = "payments";
+const TICKETS: &str = "tickets";
+pub const OVERFLOW: &str = "overflow";
 
 /// Who the firm is.
 #[derive(Clone, Serialize, Deserialize)]
@@ -170,7 +176,20 @@ impl Directory {
     }
 
     pub fn create_folders(&self) -> Result<(), Error> {
-        let folders = [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS, QUEUE, NEWS, NOTES, ADMITTED, SETOFFS];
+        let folders = [
+            BOOKS,
+            RECEIPTS,
+            STATEMENTS,
+            ATTESTATIONS,
+            QUEUE,
+            NEWS,
+            NOTES,
+            ADMITTED,
+            SETOFFS,
+            PAYMENTS,
+            OVERFLOW,
+            TICKETS,
+        ];
         folders.into_iter().try_for_each(|folder| at(&self.0, files::create_dir_all(self.0.join(folder))))
     }
 

@@ -15,6 +15,8 @@ pub struct Layout {
     pub book: Book,
     pub contents: Contents,
     pub backup: Vec<u8>,
+    /// See [`backup::pack`].
+    pub whole: Option<Sheet>,
 }
 
 /// If the book would be over the quota, it gives up its peaks, and then the slots of what is withdrawn.
@@ -47,8 +49,8 @@ pub fn lay_out(
     let listed = sheet.rows.iter().filter(|(_, row)| row.invoice.is_some());
     let remarks = listed.map(|(key, row)| remark(key, row, offer, facts)).collect();
     let mut contents = Contents { sheet, remarks };
-    let backup = backup::pack(book.shape, &mut contents, facts.now)?;
-    Ok(Layout { book, contents, backup })
+    let (backup, whole) = backup::pack(book.shape, &mut contents, facts.now)?;
+    Ok(Layout { book, contents, backup, whole })
 }
 
 pub fn counted_slots(shape: Shape) -> u64 {

@@ -22,6 +22,7 @@ mod setup;
 mod ui;
 mod watch;
 
+pub(crate) use self::output::write_file;
 use std::path::{Path, PathBuf};
 
 use std::sync::Arc;

@@ -12,7 +12,6 @@ use gridlock_protocol::{RunId, date_of};
 use jiff::civil::Date;
 use serde_json::{Value, json};
 
-use super::output::write_file;
 use super::saving::{self, Told};
 use super::{Output, count, edits, review};
 use crate::bills::{bills_in, name, remedy};
@@ -188,7 +187,9 @@ async fn write_a_run(session: &Session, args: Args, path: &Path, out: &Output) -
         from: args.from,
         new_accounts: args.new_account,
         again: args.again,
+        is_unattended: false,
     };
+    let earlier = set_aside(path)?;
     let given = given(args.files)?.unwrap_or_default();
     // Another computer may have sent bills, or made this run.
     session.fetch().await.context("nothing was taken out, so pay nothing")?;
@@ -196,20 +197,28 @@ async fn write_a_run(session: &Session, args: Args, path: &Path, out: &Output) -
     let sent = session.firm.take_out_to_pay(&plan.paying, |progress| show(session, progress, out)).await;
     saving::linger(session).await;
     let sent = sent.context("no file was written, so pay nothing yet, and repeat this")?;
-    let Written { file, mut report, mut sentences, .. } = plan.finish(session, &sent.account)?;
+    let Written { file, mut report, mut sentences, why_no_file, .. } = plan.finish(session, &sent.account)?;
     if let Some(file) = &file {
-        write_file(path, file)?;
+        file.write(&session.firm, path)?;
+        earlier.map(std::fs::remove_file);
         report["file"] = json!(path);
         sentences.push(format!(
             "Wrote {}. Give it to the bank once, and pay nothing else on these bills.",
             path.display()
         ));
     }
-    let failure = file
-        .is_none()
-        .then(|| Failure::new("nothing_to_pay", "nothing is left to pay, so no file was written"));
+    let failure = file.is_none().then(|| Failure::new("nothing_to_pay", why_no_file));
     Told { text: sentences.join("\n"), ..Told::of(session, &sent, report, false)? }
         .print(session, failure, out)
+}
+
+/// If this run fails, an older file under its name would be ready for the bank again. Gives its new path.
+fn set_aside(path: &Path) -> Result<Option<PathBuf>> {
+    let Some(older) = path.canonicalize().ok().filter(|it| it.is_file()) else { return Ok(None) };
+    let aside = older.with_added_extension("earlier");
+    std::fs::rename(&older, &aside)
+        .with_context(|| format!("nothing was taken out: cannot set the older {} aside", path.display()))?;
+    Ok(Some(aside))
 }
 
 async fn cancel(session: &Session, number: u32, out: &Output) -> Result<()> {

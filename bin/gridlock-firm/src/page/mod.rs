@@ -173,6 +173,7 @@ impl App {
             ("POST", "payment-run") => {
                 return self.make_payment_run(from_slice(name.as_bytes())?, body).await;
             }
+            ("POST", "save-payment-run") => return self.save_payment_run(from_slice(&body)?).await,
             ("POST", "cancel-payment-run") => return self.cancel_payment_run(from_slice(&body)?).await,
             ("GET", "cash") => return self.cash(),
             ("POST", "cash") => return self.change_cash(from_slice(&body)?).await,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use gridlock_book::{FirmTag, Side};
+use gridlock_client::rules::{CashChange, Change, Totals};
 use gridlock_in_process::Slot;
 use gridlock_protocol::Limits;
 use serde_json::{Value, json};
@@ -268,6 +269,18 @@ fn a_command_that_is_repeated_after_a_failure_counts_once() {
     a.watch("open.csv");
     a.run("cash pay-in 50");
     assert_eq!(a.cash_rows()[1], 710);
+}
+
+#[test]
+fn a_change_that_another_program_has_dropped_fails_its_own_sending() {
+    let a = user();
+    let firm = gridlock_client::Firm::open_on(a.cooperative.host(), &a.folder()).unwrap();
+    let from = firm.sheet().unwrap().cash.unwrap().accounts[&FirmTag::of("B")].totals;
+    let to = Totals { asked_cents: 10_000, ..from };
+    firm.enqueue(Change::Cash(CashChange::Amend { from, to })).unwrap();
+    a.run("send");
+    let sent = tokio::runtime::Runtime::new().unwrap().block_on(firm.send(|_| {}));
+    assert_eq!((sent.is_ok(), a.cash_rows()[1]), (false, 600));
 }
 
 #[test]

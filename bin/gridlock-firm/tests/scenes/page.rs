@@ -364,3 +364,24 @@ fn nothing_is_paid_while_files_on_the_page_are_not_sent() {
     page.send();
     assert!(page.call("POST", "payment-run", &run, "")["file"].as_str().unwrap().contains("49.00"));
 }
+
+#[test]
+fn a_payment_runs_file_needs_attention_until_it_is_saved_and_a_cancelled_one_is_not() {
+    let a = Desk::new();
+    a.send("1=100");
+    let page = Page::of(&a);
+    let ask = |is_csv: bool| {
+        let order = json!({"due_by": a.date(0), "is_csv": is_csv, "from": crate::payment_runs::OWN, "new_accounts": []});
+        page.call("POST", "payment-run", &order.to_string(), "")
+    };
+    let is_unpaid = || a.run("status")["attention"].to_string().contains("not_paid");
+    assert_eq!(ask(false)["why_no_file"], "No file was made, and what is left out may still be owed.");
+    assert_eq!((&ask(true)["payment_run"], is_unpaid()), (&json!(1), true));
+    let made = page.get("payment-runs")["made"][0].take();
+    assert_eq!([&made["due_by"], &made["sum"]], [&a.date(0), "EUR 100.00"]);
+    page.call("POST", "save-payment-run", "", 1);
+    assert!(!is_unpaid());
+    a.another("laptop").run("pay --cancel 1");
+    let call = Call { method: "POST", path: "save-payment-run", name: String::new(), body: "1".into() };
+    assert!(page.runtime.block_on(page.program.answer(call)).is_err());
+}

@@ -32,7 +32,7 @@ fn a_changed_proposal_does_not_take_that_credit_again() {
     assert_eq!(a.run(BY_PROPOSAL)["is_repeated"], true);
     propose(&a, "M2", &[("Bravo", "1045.00", &(text + &document("CINV", "RE2", "RmtdAmt", "70.00")))]);
     assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE1:in_payment_run RE2:credit_taken");
-    assert_eq!(transfers(&a), "975");
+    assert!(!a.path("run.xml").exists());
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn nor_does_a_proposal_with_other_bills() {
     assert_eq!(left_out(&a.attempt(BY_PROPOSAL)[0]), "RE2:credit_taken");
     a.send("RE2=70");
     assert_eq!(a.offer(), "RE2=70");
-    assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], [":unclear_transfer", "975"]);
+    assert_eq!((&*net_of_g1(&a, "RE2", 70, 25), a.path("run.xml").exists()), (":unclear_transfer", false));
     a.run("pay --cancel 1");
     a.send("RE2=70 G1=-25");
     assert_eq!([net_of_g1(&a, "RE2", 70, 25), transfers(&a)], ["", "45"]);
@@ -195,7 +195,7 @@ fn a_run_that_leaves_some_out_has_its_file_beside_equal_ones_and_in_a_full_book(
 }
 
 #[test]
-fn a_month_later_only_its_numbers_make_such_a_transfer_a_repeat() {
+fn a_month_later_only_other_numbers_tell_such_a_transfer_from_a_repeat() {
     let a = after_a_setoff();
     propose(&a, "M1", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7001")]);
     a.run(BY_PROPOSAL);
@@ -203,7 +203,8 @@ fn a_month_later_only_its_numbers_make_such_a_transfer_a_repeat() {
     propose(&a, "M2", &[("Landlord", "45.00", "Customer 5500, bills 7001, 7002")]);
     assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
     propose(&a, "M3", &[("Landlord", "900.00", "Rent"), ("Landlord", "40.00", "Customer 5500, bill 7002")]);
-    a.run(BY_PROPOSAL);
+    assert_eq!(a.error_of(BY_PROPOSAL), "repeated_transfer");
+    a.run(&format!("{BY_PROPOSAL} --again 1"));
     assert_eq!(transfers(&a), "900 40");
 }
 

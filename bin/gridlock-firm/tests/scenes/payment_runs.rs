@@ -11,12 +11,12 @@ use crate::{
     rows,
 };
 
-const OWN: &str = "DE89370400440532013000";
-const BRAVO: &str = "DE02120300000000202051";
-const OTHER: &str = "DE02500105170137075030";
+pub const OWN: &str = "DE89370400440532013000";
+pub const BRAVO: &str = "DE02120300000000202051";
+pub const OTHER: &str = "DE02500105170137075030";
 
 /// The texts of all elements with this name.
-fn texts<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
+pub fn texts<'a>(xml: &'a str, name: &str) -> Vec<&'a str> {
     let elements = xml.split('<').filter_map(|it| it.split_once('>'));
     elements.filter(|(tag, _)| tag.split(' ').next() == Some(name)).map(|it| it.1).collect()
 }
@@ -63,7 +63,7 @@ pub fn issue(a: &Desk, rows: &str, days: i32, means: &str) {
     }
 }
 
-fn to(account: &str) -> String {
+pub fn to(account: &str) -> String {
     format!("<PayeeFinancialAccount><ID>{account}</ID></PayeeFinancialAccount>")
 }
 
@@ -149,7 +149,9 @@ fn a_changed_account_stops_its_transfer_until_it_is_accepted() {
     issue(&a, "43=30", 20, &to("DE02120300000000202052"));
     issue(&a, "44=40", 20, &(to(OTHER) + &to(BRAVO)));
     a.run("send inbox");
-    let report = a.run(&format!("pay --due-by {} --out run.xml --from {OWN}", a.date(20)));
+    let line = format!("pay --due-by {} --out run.xml --from {OWN}", a.date(20));
+    assert_eq!(left_out(&a.attempt(&line)[0]).matches("changed_account").count(), 3);
+    let report = a.run(&format!("{line} --new-account {BRAVO}"));
     assert_eq!([transfers(&a), left_out(&report)], ["10 40", "42:changed_account 43:no_account"]);
     assert_eq!(texts(&a.read("run.xml"), "IBAN"), [OWN, BRAVO, BRAVO]);
     assert_eq!(a.error_of(&format!("pay --due-by {} --out run.xml", a.date(21))), "nothing_to_pay");

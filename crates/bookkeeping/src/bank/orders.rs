@@ -1,5 +1,7 @@
 //! A payment run of our own making, as ISO 20022's pain.001.001.09 or as CSV.
 
+use std::collections::BTreeSet;
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +17,11 @@ const HEADER: &str = "date,counterparty,name,number,currency,pay,account,referen
 /// How an e-invoice asks to be paid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payee {
-    /// The IBANs among its seller's accounts, in its order.
+    /// The IBANs among its seller's accounts that all its copies and corrections give, in its order.
     pub accounts: Vec<String>,
+    /// Those that only some of them give.
+    #[serde(default)]
+    pub other_accounts: BTreeSet<String>,
     /// What a payment is to quote. It may be empty.
     pub reference: String,
     /// What it calls its buyer. It may be empty.
@@ -26,9 +31,27 @@ pub struct Payee {
 }
 
 impl Payee {
+    /// Both kinds.
+    pub fn all_accounts(&self) -> impl Iterator<Item = &String> {
+        self.accounts.iter().chain(&self.other_accounts)
+    }
+
+    /// Takes in another document of the same bill. One that gives no account disputes none.
+    pub fn compare_with(&mut self, other: &Self) {
+        let mut all = BTreeSet::from_iter(self.all_accounts().chain(other.all_accounts()).cloned());
+        if self.all_accounts().next().is_none() {
+            self.accounts.clone_from(&other.accounts);
+        } else if other.all_accounts().next().is_some() {
+            self.accounts.retain(|it| other.accounts.contains(it));
+        }
+        all.retain(|it| !self.accounts.contains(it));
+        self.other_accounts = all;
+    }
+
     pub(crate) fn of(seller: &Clues, buyer: &Clues) -> Self {
         Self {
             accounts: seller.accounts.iter().filter_map(|it| plain_iban(it)).collect(),
+            other_accounts: BTreeSet::new(),
             reference: seller.references.first().cloned().unwrap_or_default(),
             payer: buyer.names.first().cloned().unwrap_or_default(),
             is_collected: seller.is_collected,

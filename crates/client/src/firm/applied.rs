@@ -66,7 +66,7 @@ impl Firm {
                 && sheet.last_listed.is_some()
                 && !sheet.applied.is_empty();
             if is_migrated || sheet.applied.contains(&entry.id()) {
-                taken_before.push((entry.name, is_own.then_some(entry.change)));
+                taken_before.push((entry.id(), entry.name, is_own.then_some(entry.change)));
                 continue;
             }
             let given_ms = self.given_ms(&entry);
@@ -114,13 +114,18 @@ impl Firm {
             facts.skipped_runs = self.skipped_runs(published);
             facts.has_lapsed = has_lapsed(account) && !self.is_to_be_sent_again(Some(account))?;
         }
-        // Another program has sent these. Their own command still asks what came of them.
-        let outcome = |change: Change| match apply(sheet.clone(), vec![change.into()], &facts).1.remove(0) {
-            Err(Rejection::NothingToUndo) => Ok(0),
-            outcome => outcome,
+        // Another program has sent these. The book says whether it took them, and only their own command asks why not.
+        let outcome = |id, change: Change| {
+            let again =
+                apply(sheet.clone(), vec![Queued { is_late: true, ..change.into() }], &facts).1.remove(0);
+            match sheet.rejected.contains(&id) {
+                true => again.and(Err(Rejection::Overtaken)),
+                false => again.or(Ok(0)),
+            }
         };
-        let taken_before =
-            Vec::from_iter(taken_before.into_iter().map(|(name, own)| (name, own.map_or(Ok(0), outcome))));
+        let taken_before = Vec::from_iter(
+            taken_before.into_iter().map(|(id, name, own)| (name, own.map_or(Ok(0), |it| outcome(id, it)))),
+        );
         let lowered = room
             .is_some_and(|room| room.lower_the_padding(&mut sheet, &facts))
             .then_some(Rejection::PaddingLowered);
@@ -129,6 +134,10 @@ impl Firm {
             None => apply(sheet, queue, &facts),
         };
         sheet.applied = applied.split_off(applied.len().saturating_sub(remembered));
+        sheet.rejected.retain(|id| sheet.applied.contains(id));
+        sheet
+            .rejected
+            .extend(names.iter().zip(&outcomes).filter(|it| it.1.is_err()).map(|it| Entry::id_of(it.0)));
         let shed = room.is_some_and(|room| room.shed(&mut sheet, &facts)).then_some(Rejection::Shed);
         let cuts = lowered.into_iter().chain(shed).collect();
         for outcome in &mut outcomes {

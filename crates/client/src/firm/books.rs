@@ -192,6 +192,7 @@ impl Firm {
     pub(super) fn sheet_of(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
         let mut sheet = self.known_sheet(newest)?;
         self.take_in_lost_books(&mut sheet)?;
+        sheet.complete_record(self.stored_entries()?);
         self.doubt_after_a_restoration(&mut sheet, newest.as_ref());
         Ok(sheet)
     }
@@ -293,6 +294,7 @@ impl Firm {
         }
         let sealed = self.sealed_book(id)?;
         let mut book = OpenBook::of(&sealed, self.now())?;
+        self.add_overflow_to(&mut book)?;
         book.is_under_an_earlier_key = !sealed.is_under(&self.owner);
         if book.is_under_an_earlier_key
             && !self.directory.has_receipts(self.charter(), self.owner.tag, &sealed)?

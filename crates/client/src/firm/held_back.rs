@@ -204,6 +204,10 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         Doubt::Ordered => {
             write!(f, "has a payment that your ledger has ordered. Give that payment's file to `pay`")
         }
+        Doubt::NoRecord => write!(
+            f,
+            "may be among earlier payments that this computer lacks. Copy the folder `payments` from the one that made them, or check your bank account"
+        ),
         Doubt::Inherited => write!(f, "was in doubt before this program was upgraded"),
     }
 }

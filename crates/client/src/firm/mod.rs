@@ -13,6 +13,7 @@ mod notices;
 mod pay;
 mod pending;
 mod queue;
+mod record;
 mod restoration;
 mod restore;
 mod send;
@@ -71,6 +72,8 @@ pub struct Firm {
     /// What this value and its clones have put in the queue since their last sending.
     own_entries: Arc<Mutex<Vec<queue::Entry>>>,
     last_opened: Arc<Mutex<Option<Arc<OpenBook>>>>,
+    /// Those of the record that have been read.
+    read_entries: Arc<Mutex<record::Entries>>,
 }
 
 /// What one run did for one firm. It has been verified against the charter.
@@ -147,6 +150,7 @@ impl Firm {
             ahead_ms: None,
             own_entries: Arc::default(),
             last_opened: Arc::default(),
+            read_entries: Arc::default(),
         };
         if firm.directory.version()? < directory::VERSION {
             firm.migrate()?;

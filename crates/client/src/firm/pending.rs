@@ -9,7 +9,7 @@ use super::{
     view::{ClosedRuns, Line, Refund, known_booked},
 };
 use crate::Error;
-use crate::rules::{Key, Reason, offer};
+use crate::rules::{Key, PaymentRun, Reason, offer};
 
 /// See [`Firm::pending`].
 pub struct Pending {
@@ -23,6 +23,8 @@ pub struct Pending {
     pub run_in_doubt: Option<RunId>,
     /// See [`Sheet::lacks_files`](crate::rules::Sheet::lacks_files).
     pub has_refused_files: bool,
+    /// See [`Sheet::all_payment_runs`](crate::rules::Sheet::all_payment_runs).
+    pub payment_runs: Vec<PaymentRun>,
 }
 
 /// A reason not to pay an invoice in full.
@@ -61,6 +63,7 @@ impl Firm {
             refunds,
             run_in_doubt: offer.run_in_doubt,
             has_refused_files: sheet.lacks_files(),
+            payment_runs: sheet.all_payment_runs(),
         })
     }
 

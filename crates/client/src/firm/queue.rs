@@ -58,7 +58,11 @@ pub(super) struct Entry {
 impl Entry {
     /// See [`Sheet::applied`](crate::rules::Sheet::applied).
     pub fn id(&self) -> u32 {
-        let digest = gridlock_protocol::Digest::of_bytes(self.name.as_bytes()).0;
+        Self::id_of(&self.name)
+    }
+
+    pub fn id_of(name: &str) -> u32 {
+        let digest = gridlock_protocol::Digest::of_bytes(name.as_bytes()).0;
         u32::from_le_bytes([digest[0], digest[1], digest[2], digest[3]])
     }
 

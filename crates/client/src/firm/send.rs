@@ -3,7 +3,7 @@
 use gridlock_book::Book;
 use gridlock_protocol::{Account, Limits, Receipt, Refusal, RunId, Saved};
 
-use super::{Firm, News, Refund, applied::Applied, queue::Entry};
+use super::{Firm, News, Refund, applied::Applied, queue::Entry, record::Overflow};
 use crate::backup::{Format, OpenBook};
 use crate::layout::{Layout, counted_slots, lay_out};
 use crate::rules::{Facts, Rejection, Room, Sheet, offer};
@@ -139,7 +139,8 @@ impl Firm {
 
         let offer = offer(&sheet, &facts);
         let refunds = Refund::all_of(&offer, &sheet, &partners);
-        let Layout { book, contents, backup } =
+        let entries = self.unstored_entries(&sheet.record)?;
+        let Layout { book, mut contents, backup, whole } =
             lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
         let sealed = self.seal_next(account, &book, backup);
         let was_from_elsewhere = self.is_from_elsewhere()?;
@@ -152,6 +153,8 @@ impl Firm {
         }
         cuts.iter().try_for_each(|why| self.note_news(&News::of(why)))?;
         self.note_sealed(sealed.id())?;
+        let overflow = Overflow { entries, sheet: whole };
+        self.write_overflow(sealed.id(), &overflow)?;
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
         let saved = self.client.save_watching(&sealed, watch).await?;
@@ -160,7 +163,9 @@ impl Firm {
         self.directory.write_receipts(&saved)?;
         self.note_saved(&saved)?;
         self.forget_lost_books()?;
+        self.store_entries(sealed.id(), &overflow.entries)?;
         outcomes.iter().try_for_each(|(name, _)| self.remove_entry(name))?;
+        overflow.add_to(&mut contents.sheet);
         self.keep_open(OpenBook::with(sealed.header().clone(), &book.bytes, contents, Format::Current)?);
         // The book is saved even if this fails, and the next sending tries again.
         self.remove_replaced_books(&saved, account.published).ok();

@@ -8,12 +8,13 @@ use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
 use gridlock_protocol::RunId;
 use serde::Deserialize;
 
+use super::first::DAY_MS;
 use crate::Choices;
 use crate::backup::{self, Total};
 use crate::rules::{
-    self, Barred, Bill, Cash, CashChange, Choosing, Closed, Confirmation, Credited, EInvoice, EvidenceKind,
-    ExportFile, Exported, Extent, Figure, Key, Moment, NetTransfer, OtherTransfer, OtherTransfers, Peak,
-    Quoted, Scope, Seen, Sender, Settled, Sighting, TakenCredit, Trace, Which,
+    self, Barred, Bill, Cash, CashChange, Choosing, Closed, Confirmation, Credited, EInvoice, Event,
+    EvidenceKind, ExportFile, Exported, Extent, Figure, Key, Likeness, Moment, NetTransfer, OtherTransfer,
+    PaidBill, Peak, Quoted, Record, Scope, Sender, Sighting, Taken, TakenCredit, Trace, Which,
 };
 
 #[derive(Deserialize)]
@@ -63,7 +64,7 @@ pub struct Sheet {
     peaks: Vec<Peak>,
     traces: Vec<Trace>,
     barred: Barred,
-    barred_as_paid: Barred,
+    barred_as_paid: [Vec<Trace>; 2],
     paid_lost_on: Option<Day>,
     settled: Settled,
     payment_runs: Vec<PaymentRun>,
@@ -75,7 +76,7 @@ pub struct Sheet {
     guessed: BTreeSet<Key>,
     rows: Vec<(Option<Key>, Row)>,
     stops: BTreeMap<(Scope, bool), Stop>,
-    seen: Seen,
+    seen: Vec<Taken>,
     quoted: Quoted,
     revision: u32,
     doubt_ended_on: [Day; 2],
@@ -91,6 +92,18 @@ impl From<Sheet> for rules::Sheet {
     fn from(old: Sheet) -> Self {
         let keyed =
             |(key, row): (Option<Key>, Row)| Some((row.invoice.as_ref().map(Key::of).or(key)?, row.into()));
+        let rows = old.rows.into_iter().filter_map(keyed).collect();
+        let others = old.other_transfers;
+        let payment_runs = Vec::from_iter(old.payment_runs.iter().map(|run| run.convert(&others)));
+        let traces = old.barred_as_paid.concat().into_iter().chain(old.settled.last_seen.keys().copied());
+        let traces = Vec::from_iter(traces);
+        let last_day = Day((old.given_ms / DAY_MS + 1).try_into().unwrap_or(u16::MAX));
+        let barred_through = traces.first().map(|_| last_day);
+        let mut record = record_of(&rows, &payment_runs, others.made);
+        barred_through.into_iter().for_each(|day| record.add(day, Event::Traces(traces.clone())));
+        record.barred_through = barred_through;
+        record.bills_lost_through = old.paid_lost_on.max(old.settled.lost_through);
+        record.others_lost_through = others.lost_through;
         Self {
             choices: old.choices,
             due_within_days: old.due_within_days,
@@ -113,19 +126,17 @@ impl From<Sheet> for rules::Sheet {
             peaks: old.peaks,
             traces: old.traces,
             barred: old.barred,
-            barred_as_paid: old.barred_as_paid,
-            paid_lost_on: old.paid_lost_on,
-            settled: old.settled,
-            payment_runs: old.payment_runs.into_iter().map(Into::into).collect(),
+            record,
+            rejected: Vec::new(),
+            payment_runs,
             payment_runs_made: old.payment_runs_made,
             taken_credits: old.taken_credits,
-            other_transfers: old.other_transfers,
             credits: old.credits,
             ids_of_credits: old.ids_of_credits,
             guessed: old.guessed,
-            rows: old.rows.into_iter().filter_map(keyed).collect(),
+            rows,
             stops: old.stops.into_iter().map(|(scope, stop)| (scope, stop.into())).collect(),
-            seen: old.seen,
+            seen: old.seen.into(),
             quoted: old.quoted,
             revision: old.revision,
             doubt_ended_on: old.doubt_ended_on,
@@ -226,13 +237,66 @@ struct PaymentRun {
     request: u64,
     day: Day,
     bills: usize,
-    others_digest: u32,
+    _others_digest: u32,
 }
 
-impl From<PaymentRun> for rules::PaymentRun {
-    fn from(PaymentRun { number, request, day, bills, others_digest }: PaymentRun) -> Self {
-        Self { number, request, day, bills, others_digest }
+impl PaymentRun {
+    /// Its file keeps its message id. It cannot be written again if some of its other transfers may have had no room.
+    fn convert(&self, others: &OtherTransfers) -> rules::PaymentRun {
+        let Self { number, request, day, bills, .. } = *self;
+        let may_lack_one = others.lost_through >= Some(day);
+        let others = others.made.iter().filter(|it| it.0 == number).count() + usize::from(may_lack_one);
+        rules::PaymentRun { number, request, day, bills, others, id: request as u32, ticket: request as u32 }
     }
+}
+
+#[derive(Deserialize)]
+struct Settled {
+    last_seen: BTreeMap<Trace, Day>,
+    lost_through: Option<Day>,
+}
+
+#[derive(Deserialize)]
+struct OtherTransfers {
+    /// Each with its run, or 0.
+    made: Vec<(u32, Day, Likeness)>,
+    lost_through: Option<Day>,
+    _left_out: BTreeMap<u32, BTreeSet<usize>>,
+}
+
+/// An entry for each run, and for each day's other payments. Every computer gets the same from one book.
+fn record_of(
+    rows: &BTreeMap<Key, rules::Row>,
+    runs: &[rules::PaymentRun],
+    others: Vec<(u32, Day, Likeness)>,
+) -> Record {
+    let kept = |number| runs.iter().find(|run| run.number == number).copied();
+    let turn = |number, day| (kept(number).map_or(day, |run| run.day), number);
+    let mut all = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for (&key, row) in rows {
+        let Some(paid) = row.paid.filter(|it| it.way != rules::Way::Reserved) else { continue };
+        let cents = row.transfer().map(|it| it.cents).or(paid.figure.map(|it| it.cents));
+        let bill = PaidBill { key, billed: row.billed(), cents, account: None };
+        all.entry(turn(row.transfer().map_or(0, |it| it.run), paid.on)).or_default().0.push(bill);
+    }
+    for (number, day, likeness) in others {
+        let other = OtherTransfer { place: 0, likeness, names_a_bill: false, is_meant_again: false };
+        all.entry(turn(number, day)).or_default().1.push(other);
+    }
+    let mut record = Record::default();
+    for ((day, number), (bills, others)) in all {
+        let earlier = rules::PaymentRun {
+            number,
+            request: 0,
+            day,
+            bills: bills.len(),
+            others: others.len(),
+            id: 0,
+            ticket: 0,
+        };
+        record.add(day, Event::Paid { run: kept(number).or((number > 0).then_some(earlier)), bills, others });
+    }
+    record
 }
 
 #[derive(Deserialize)]
@@ -388,7 +452,7 @@ pub struct Paying {
 
 impl From<Paying> for rules::Paying {
     fn from(Paying { bills, booked, request, net_transfers, other_transfers }: Paying) -> Self {
-        Self { bills, booked, request, net_transfers, other_transfers }
+        Self { bills, booked, request, net_transfers, other_transfers, ..Self::default() }
     }
 }
 
@@ -422,6 +486,7 @@ impl From<Files> for rules::Files {
             references: old.references,
             collected: old.collected,
             transfers: BTreeSet::new(),
+            accounts: BTreeSet::new(),
             evidence: old.evidence.into_iter().map(Into::into).collect(),
             closed: old.closed,
             respelled: old.respelled,

@@ -487,6 +487,7 @@ impl From<Files> for rules::Files {
             references: BTreeSet::new(),
             collected: BTreeSet::new(),
             transfers: BTreeSet::new(),
+            accounts: BTreeSet::new(),
             has_a_booking_row: files.has_a_booking_row.0.unwrap_or(false),
             outside_due: None,
         }

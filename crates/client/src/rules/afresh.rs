@@ -20,7 +20,7 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool,
         marks_lost_on: lacks_marks.then_some(noticed.day),
         ..Sheet::default()
     };
-    sheet.other_transfers.lose_through(sheet.marks_lost_on);
+    sheet.record.others_lost_through = sheet.marks_lost_on;
     let mut room = Peak::default();
     for other in at_hand {
         sheet.restrict_by(&other, noticed.day);
@@ -34,7 +34,7 @@ impl Sheet {
     /// For a sheet that is believed, and whose successors may be lost. All that it has waits for a person's word.
     pub(crate) fn doubt_all(&mut self, today: Day) {
         self.marks_lost_on = self.marks_lost_on.max(Some(today));
-        self.other_transfers.lose_through(Some(today));
+        self.record.others_lost_through = Some(today);
         // A lost book may have made payment runs, whose numbers no other file should get.
         self.payment_runs_made = (self.payment_runs_made / 100 + 1).saturating_mul(100);
         self.rows.values_mut().filter(|row| row.is_in_files()).for_each(|row| row.lacks_marks = true);
@@ -78,19 +78,12 @@ impl Sheet {
         }
         self.forget_einvoices_like(other, is_recent);
         self.marks_lost_on = self.marks_lost_on.max(other.marks_lost_on.min(Some(today)));
-        self.marks_lost_on = self.marks_lost_on.max(other.paid_lost_on.min(Some(today)));
         self.barred.add_all(&other.barred);
-        self.barred_as_paid.add_all(&other.barred_as_paid);
-        self.barred_as_paid.add_all(&other.settled.to_barred());
         for (&key, row) in &mut self.rows {
-            if self.barred_as_paid.remove(key) {
-                row.is_withdrawn = true;
-                row.doubt(Doubt::WentThroughPay);
-            }
             row.is_withdrawn |= self.barred.remove(key);
         }
         self.payment_runs_made = self.payment_runs_made.max(other.payment_runs_made.min(MOST_RUNS_BELIEVED));
-        self.other_transfers.add_all(&other.other_transfers, today);
+        self.record.restrict_by(&other.record, today);
         self.taken_credits.extend(other.taken_credits.iter().map(|&it| TakenCredit {
             run: 0,
             day: it.day.min(today),
@@ -128,7 +121,7 @@ impl Sheet {
         self.payment_runs.clone_from(&own.payment_runs);
         self.payment_runs_made = self.payment_runs_made.max(own.payment_runs_made);
         self.taken_credits.clone_from(&own.taken_credits);
-        self.other_transfers.clone_from(&own.other_transfers);
+        self.record.merge(own.record.entries.clone());
     }
 
     /// Takes what the last files of such a sheet showed, so that the next are compared with those. Their invoices are

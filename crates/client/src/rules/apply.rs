@@ -45,6 +45,7 @@ impl Sheet {
         }
         match change {
             Change::Files(mut files) => {
+                self.record.note_documents(std::mem::take(&mut files.accounts), facts.now.day);
                 files.make_evidence_of_added_credits();
                 let unread = files.take_the_superseded();
                 let checked = match is_overtaken && files.given.ms < self.given_ms {
@@ -62,12 +63,9 @@ impl Sheet {
                 }
             }
             Change::Withdraw(which) => self.withdraw(&which, is_late, facts),
-            Change::Pay(paying) => match paying.request {
-                Some(request) => self.pay_in_a_run(&paying, request, is_late, facts),
-                None => self.pay(&paying, facts),
-            },
+            Change::Pay(paying) => self.pay_and_record(&paying, is_late, facts),
             Change::Confirm(_) | Change::CancelPaymentRun(_) if is_overtaken => Err(Rejection::Overtaken),
-            Change::CancelPaymentRun(number) => self.cancel_payment_run(number, given_ms),
+            Change::CancelPaymentRun(number) => self.cancel_payment_run(number, given_ms, facts.now.day),
             Change::Confirm(confirmation) => self.confirm(&confirmation, given_ms, facts),
             Change::Undo(which) => self.undo(&which, is_overtaken, given_ms, facts),
             Change::PayDay(which, day) => {
@@ -166,8 +164,8 @@ impl Sheet {
         self.remember_what_recurs();
         let twins = Twins::of(self, &files, facts);
         let may_be_renamed = self.may_be_renamed(&files);
-        let may_be_paid =
-            [self.may_have_lost_their_bars(&files), self.may_be_paid_by_other_transfers(&files)].concat();
+        let may_be_paid = self.may_be_paid_by_other_transfers(&files);
+        let may_be_paid_elsewhere = self.may_be_paid_elsewhere(&files);
         let listed = lists::read(self, &mut files, &unread, facts);
         let arrived = einvoices::read(self, &files, &listed, facts);
         self.note_who_collects(&files);
@@ -181,6 +179,9 @@ impl Sheet {
         }
         for key in listed.restated.iter().filter(|_| files.is_as_stated) {
             self.rows.entry(*key).and_modify(|row| row.answer(Doubt::ends_by_a_list_as_stated));
+        }
+        for key in may_be_paid_elsewhere {
+            self.rows.entry(key).and_modify(|row| row.doubt(Doubt::NoRecord));
         }
         for (_, row) in self.rows.iter_mut().filter(|(key, row)| row.lacks_marks && !in_doubt.contains(key)) {
             // A date that lies ahead does not show that an invoice is new.

@@ -1,9 +1,8 @@
 //! A withdrawal lasts until a person lifts it, but most withdrawn invoices are paid and never seen again. So once no
-//! file has had a withdrawn, paid or credited number for a month, only its [`Trace`] is kept. If it returns, it is withdrawn.
+//! file has had a withdrawn or credited number for a month, only its [`Trace`] is kept. If it returns, it is withdrawn.
 
 use std::collections::BTreeMap;
 
-use gridlock_book::Day;
 use serde::{Deserialize, Serialize};
 
 use super::Key;
@@ -73,46 +72,6 @@ impl Barred {
     pub(crate) fn forget_the_older_half(&mut self) {
         let sides = OldestFirst::from(std::mem::take(self));
         *self = sides.map(|mut traces| traces.split_off(traces.len().div_ceil(2))).into();
-    }
-}
-
-/// The bills that went through `pay` and have then left the files, each with the last day on which those had it.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settled {
-    last_seen: BTreeMap<Trace, Day>,
-    /// Those that were last seen up to this day have had no room.
-    pub(super) lost_through: Option<Day>,
-}
-
-impl Settled {
-    pub(super) fn add(&mut self, key: Key, last_seen: Day) {
-        self.last_seen.insert(Trace::of(&key), last_seen);
-    }
-
-    pub(super) fn has(&self, key: Key) -> bool {
-        self.last_seen.contains_key(&Trace::of(&key))
-    }
-
-    /// Says whether it was there.
-    pub(super) fn remove(&mut self, key: Key) -> bool {
-        self.last_seen.remove(&Trace::of(&key)).is_some()
-    }
-
-    pub(super) fn len(&self) -> usize {
-        self.last_seen.len()
-    }
-
-    pub(super) fn forget_the_older_half(&mut self) {
-        let mut days = Vec::from_iter(self.last_seen.values().copied());
-        days.sort();
-        let through = days.get(days.len() / 2).copied();
-        self.last_seen.retain(|_, day| Some(*day) > through);
-        self.lost_through = self.lost_through.max(through);
-    }
-
-    /// As ordinary bars.
-    pub(super) fn to_barred(&self) -> Barred {
-        OldestFirst::into([self.last_seen.keys().copied().collect(), Vec::new()])
     }
 }
 

@@ -204,6 +204,8 @@ pub struct Files {
     pub collected: BTreeSet<Key>,
     /// Those of the lists with a means of payment that the firm has said is one.
     pub transfers: BTreeSet<Key>,
+    /// For each bill that gives any account, its supplier and those on which its documents agree.
+    pub accounts: BTreeSet<(FirmTag, Vec<String>)>,
     /// See [`Evidence`].
     pub evidence: Vec<Evidence>,
     /// The invoices that a table's row shows as paid or cancelled.
@@ -288,6 +290,7 @@ impl Files {
         let closes_some = !(self.closed.is_empty()
             && self.evidence.is_empty()
             && self.exports.is_empty()
+            && self.accounts.is_empty()
             && self.einvoices.is_empty());
         closes_some.then_some(Self { sender: Sender::Watch, extent: Extent::Addition, booked: None, ..self })
     }
@@ -416,7 +419,7 @@ pub enum Rejection {
     /// None that has it is withdrawn or closed.
     #[error("no such invoice is withdrawn or closed. To say what is open on one that waits, use `confirm`")]
     NothingToUndo,
-    /// It was never made, is cancelled already, or all its bills have long left the files.
+    /// It was never made, is cancelled already, or this computer lacks it.
     #[error("there is no payment run {0}")]
     NoSuchPaymentRun(u32),
     /// A bill and an invoice have it.

@@ -1,5 +1,6 @@
 //! Marks and stops take no room in a book's shape, so they have only what its backup leaves. When that is too
-//! little they get coarser, step by step. No step for a mark raises an offer. `journal/offers/marks-outside-the-shape.md` has the argument.
+//! little they get coarser, step by step. No step for a mark raises an offer. The folder that saves the book keeps them
+//! whole, so only the firm's other computers see that. `journal/offers/marks-outside-the-shape.md` has the argument.
 
 use gridlock_book::Day;
 
@@ -20,7 +21,7 @@ impl Sheet {
             || self.give_up_the_older_quotes()
             || self.give_up_what_was_only_named(now)
             || !std::mem::take(&mut self.traces).is_empty()
-            || self.bar_marks()
+            || self.bar_marks(now.day)
             || self.merge_stops()
             || self.forget_old_bars(now.day)
             || self.merge_taken_credits()
@@ -53,20 +54,19 @@ impl Sheet {
     }
 
     /// Their numbers then return as withdrawn.
-    fn bar_marks(&mut self) -> bool {
+    fn bar_marks(&mut self, today: Day) -> bool {
         let marks = Vec::from_iter(self.rows.extract_if(.., |key, row| is_a_mark(key, row)));
         for (key, row) in &marks {
             let is_a_persons =
                 row.is_withdrawn || row.paid.is_some() || row.pay_day.is_some() || row.lacks_marks;
-            if is_a_persons { self.bar(*key, row) } else { self.barred.add_as_the_oldest(*key) }
+            if is_a_persons { self.bar(*key, row, today) } else { self.barred.add_as_the_oldest(*key) }
         }
         !marks.is_empty()
     }
 
     /// Those of accounts become their side's, unless the bars take more room.
     fn merge_stops(&mut self) -> bool {
-        let has_most = 2 * BARRED_A_MARK * self.stops.len()
-            > self.barred.len() + self.barred_as_paid.len() + self.settled.len();
+        let has_most = 2 * BARRED_A_MARK * self.stops.len() > self.barred.len();
         let of_accounts =
             Vec::from_iter(self.stops.extract_if(.., |((_, partner), _), _| has_most && partner.is_some()));
         for &(((side, _), _), stop) in &of_accounts {
@@ -75,18 +75,13 @@ impl Sheet {
         !of_accounts.is_empty()
     }
 
-    /// Any invoice that is not dated later may have been among them. Those of paid bills go last.
+    /// Any invoice that is not dated later may have been among them.
     fn forget_old_bars(&mut self, today: Day) -> bool {
         let accounts = self.rows.keys().filter(|key| **key == key.account()).count();
         if BARRED_A_MARK * accounts > self.barred.len() {
             self.rows.retain(|key, _| *key != key.account());
         } else if self.barred.len() > 0 {
             self.barred.forget_the_older_half();
-        } else if self.settled.len() > 0 {
-            self.settled.forget_the_older_half();
-        } else if self.barred_as_paid.len() > 0 {
-            self.barred_as_paid.forget_the_older_half();
-            self.paid_lost_on = self.paid_lost_on.max(Some(today));
         } else {
             return false;
         }

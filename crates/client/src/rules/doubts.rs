@@ -74,6 +74,8 @@ pub enum Doubt {
     BilledAnew,
     /// A paid or withdrawn invoice has its number, under another firm's id.
     AnotherId,
+    /// This computer lacks a part of the [record](super::Record) that may have it as paid.
+    NoRecord,
     /// An earlier release had a question about it.
     Inherited,
     /// A program first found its e-invoice well after that was due.
@@ -102,7 +104,9 @@ impl Doubt {
 
     /// To say that a list is up to date says nothing of what is not understood, or lies beside it.
     pub(super) fn ends_by_a_list_as_stated(self) -> bool {
-        !self.is_of_evidence() && !self.is_of_pay() && !matches!(self, Self::UnclearRow | Self::Ordered)
+        !self.is_of_evidence()
+            && !self.is_of_pay()
+            && !matches!(self, Self::UnclearRow | Self::Ordered | Self::NoRecord)
     }
 }
 

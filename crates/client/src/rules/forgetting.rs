@@ -1,13 +1,13 @@
 //! When marks and stops end. Forgetting never raises an offer.
 //!
-//! A mark is *spent* when files still lack its invoice after any that had it has ceased to count. A withdrawn, paid or
-//! credited number is [barred](super::Barred) from then on, and any other leaves a trace, and an e-invoice its date.
+//! A mark is *spent* when files still lack its invoice after any that had it has ceased to count. A paid number is in the
+//! [record](super::Record), a withdrawn or credited one is [barred](super::Barred), and any other leaves a trace, and an e-invoice its date.
 
 use std::collections::HashSet;
 
 use gridlock_book::{Day, Invoice, Side};
 
-use super::{Closed, DOUBT_DAYS, Doubt, Files, Key, OFFER_DAYS, Paid, Row, Sheet, Trace, parse_day};
+use super::{Closed, DOUBT_DAYS, Files, Key, OFFER_DAYS, Row, Sheet, Trace, parse_day};
 
 /// A sheet keeps the latest traces: so many for each slot that it has needed, and [`SPARE_TRACES`] more.
 const TRACES_A_SLOT: usize = 2;
@@ -42,33 +42,31 @@ impl Sheet {
             }
             false
         });
-        barred.iter().for_each(|(key, row)| self.bar(*key, row));
+        barred.iter().for_each(|(key, row)| self.bar(*key, row, today));
         self.add_traces(traces);
         // An e-invoice may come as long after its issue again.
         self.stops.retain(|_, it| !it.is_answered || today.0 <= it.day.0.saturating_add(2 * DOUBT_DAYS));
     }
 
-    /// For a row that is given up. A paid bill that no file has had, or that has not left them, is yet to come as open.
-    pub(super) fn bar(&mut self, key: Key, row: &Row) {
-        let is_paid = row.paid.is_some() || row.doubts.contains(&Doubt::WentThroughPay);
-        let has_left = row.dated.is_some() && !row.is_in_files() && row.lowest_cents.is_none();
-        match is_paid {
-            true if has_left || row.paid == Some(Paid::SETTLED) => self.settled.add(key, row.seen),
-            true => self.barred_as_paid.add(key),
-            false => self.barred.add(key),
+    /// For a row that is given up. A paid bill that no file has had, or that has not left them, may be issued any day.
+    pub(super) fn bar(&mut self, key: Key, row: &Row, today: Day) {
+        if row.paid.is_none() || !self.record.has_paid(key) {
+            return self.barred.add(key);
         }
+        let has_left = row.dated.is_some() && !row.is_in_files() && row.lowest_cents.is_none();
+        let issued_by = if has_left { row.seen } else { today };
+        self.record.barred_through = self.record.barred_through.max(Some(issued_by));
     }
 
     /// Whether it is barred in any way.
     pub(super) fn bars(&self, key: Key) -> bool {
-        self.barred.has(key) || self.barred_as_paid.has(key) || self.settled.has(key)
+        self.barred.has(key) || (self.record.has_paid(key) && !self.rows.contains_key(&key))
     }
 
     /// The bills that first come with these files, and that a run may have paid to a firm which was no member then.
     pub(super) fn may_be_paid_by_other_transfers(&self, files: &Files) -> Vec<Key> {
-        let may_be_paid = self.other_transfers.may_have_paid(files.given.day);
-        let bills =
-            files.invoices().filter(|it| it.side == Side::Payable && !self.other_transfers.is_empty());
+        let may_be_paid = self.record.may_have_paid();
+        let bills = files.invoices().filter(|it| it.side == Side::Payable);
         let paid =
             bills.map(|it| (Key::of(it), it)).filter(|(key, it)| may_be_paid(key, it.amount_cents, &it.name));
         paid.map(|it| it.0).filter(|key| self.is_new(key)).collect()
@@ -78,22 +76,13 @@ impl Sheet {
         self.rows.get(key).is_none_or(|row| row.dated.is_none() && !row.is_in_files())
     }
 
-    /// The bills that first come with these files, and whose dates do not show that they are later than
-    /// [`Self::paid_lost_on`], or show that they are as old as settled ones that have had no room.
-    pub(super) fn may_have_lost_their_bars(&self, files: &Files) -> Vec<Key> {
-        if self.paid_lost_on.or(self.settled.lost_through).is_none() {
-            return Vec::new();
-        }
-        let is_later = |it: &Invoice| match parse_day(&it.issued).filter(|&day| day <= files.given.day) {
-            Some(day) => Some(day) > self.paid_lost_on.max(self.settled.lost_through),
-            None => self.paid_lost_on.is_none(),
-        };
-        files
-            .invoices()
-            .filter(|it| it.side == Side::Payable && !is_later(it))
-            .map(Key::of)
-            .filter(|key| self.is_new(key))
-            .collect()
+    /// The bills that first come with these files, and may be in the part of the record that this computer lacks.
+    pub(super) fn may_be_paid_elsewhere(&self, files: &Files) -> Vec<Key> {
+        let Some(through) = self.record.lacks_bills_through() else { return Vec::new() };
+        let is_later =
+            |it: &Invoice| parse_day(&it.issued).is_some_and(|day| through < day && day <= files.given.day);
+        let bills = files.invoices().filter(|it| it.side == Side::Payable && !is_later(it));
+        bills.map(Key::of).filter(|key| self.is_new(key)).collect()
     }
 
     /// The oldest make room for them.

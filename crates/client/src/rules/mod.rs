@@ -18,7 +18,7 @@
 //! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is offered. | `evidence`, `seen`, `quoted` |
 //! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
-//! | 8 | [`Change::Pay`] takes bills out for good, and goes by the same verdict as an offer. Later files can only end its figures. No amount is in two payment runs. | `verdict`, `paying`, `outdating`, `payment_runs`, `taken_credits`, `other_transfers` |
+//! | 8 | [`Change::Pay`] takes bills out for good, and goes by the same verdict as an offer. Later files can only end its figures. No amount is in two payment runs. | `verdict`, `paying`, `outdating`, `payment_runs`, `taken_credits`, `record`, `other_transfers` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
 //! | 11 | A cent of a deposit with a fund is spent once. | `cash` |
@@ -49,6 +49,7 @@ mod outdating;
 mod paying;
 mod payment_runs;
 mod quoted;
+mod record;
 mod refused;
 mod remainders;
 mod renaming;
@@ -62,7 +63,7 @@ mod verdict;
 pub use self::{
     afresh::start_afresh,
     apply::apply,
-    barred::{Barred, Settled, Trace},
+    barred::{Barred, Trace},
     cash::{Cash, CashAccount, CashChange, CashFacts, CashRejection, Runs, Totals},
     change::{
         Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued,
@@ -72,10 +73,11 @@ pub use self::{
     evidence::Stop,
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Hold, Offer, Offered, Reason, Refund, offer},
-    other_transfers::{Likeness, OtherTransfer, OtherTransfers, Repeat},
+    other_transfers::{Likeness, OtherTransfer, Repeat},
     paying::{Bill, Figure, NoFigure, Paid, Paying, Transfer, Way},
     payment_runs::{NoTransfers, PaymentRun, Transfers},
     quoted::Quoted,
+    record::{Entry, EntryId, Event, PaidBill, Record},
     seen::Seen,
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
     taken_credits::{Credited, NetTransfer, TakenCredit},
@@ -83,6 +85,7 @@ pub use self::{
 pub(crate) use self::{
     cash::{cash_line, movement, net_lines},
     room::Room,
+    seen::Taken,
     sheet::parse_day,
 };
 

@@ -5,16 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use gridlock_book::{Day, ReferenceTag, normalise_firm_id};
-use gridlock_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{DOUBT_DAYS, Key};
+use super::{Key, PaymentRun, Record};
 
 /// For so many days its payee and its amount, or one number, make a transfer alike. Monthly ones lie further apart.
 const SAME_AMOUNT_DAYS: u16 = 20;
 
-/// Of so many runs, up to so many places of transfers that were left out are kept, whatever else has no room.
-const MOST_RUNS_AND_PLACES: [usize; 2] = [6, 32];
+/// Equal transfers that are closer than this have no rhythm.
+const SHORTEST_BEAT_DAYS: u16 = 6;
 
 /// Of a name, a text or a number. Two that collide only cause a question.
 type Hash = [u8; 2];
@@ -28,7 +27,7 @@ fn shortened(tag: u64) -> Hash {
 }
 
 /// What a transfer is known by.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Likeness {
     payee: BTreeSet<Hash>,
     cents: u64,
@@ -48,22 +47,39 @@ impl Likeness {
         }
     }
 
-    /// For one to the same payee. A customer's number is in all its texts, so one shared number shows little.
-    fn may_repeat(&self, earlier: &Self, days_ago: u16) -> bool {
+    /// Of these transfers to its payee, the day of the last that it may repeat.
+    ///
+    /// A customer's number is in all its texts, so one shared number shows little. Without any number only the rhythm
+    /// tells rent from a repeat, and the firm has vouched for that once it has paid the same amount twice.
+    fn last_like(&self, earlier: &[(Day, &Self)], today: Day) -> Option<Day> {
         let is_within =
             |one: &Self, other: &Self| !one.numbers.is_empty() && one.numbers.is_subset(&other.numbers);
-        (days_ago <= SAME_AMOUNT_DAYS
-            && (self.cents == earlier.cents || !self.numbers.is_disjoint(&earlier.numbers)))
-            || (self.text.is_some() && self.text == earlier.text)
-            || is_within(self, earlier)
-            || is_within(earlier, self)
+        let (mut last, mut equal) = (None, BTreeMap::new());
+        for &(day, it) in earlier {
+            let is_recent = today.0.saturating_sub(day.0) <= SAME_AMOUNT_DAYS;
+            if (self.text.is_some() && self.text == it.text)
+                || is_within(self, it)
+                || is_within(it, self)
+                || (is_recent && !self.numbers.is_disjoint(&it.numbers))
+            {
+                last = last.max(Some(day));
+            } else if self.cents == it.cents && (is_recent || self.text.is_none() || it.text.is_none()) {
+                equal.insert(day, self.text.is_some() == it.text.is_some());
+            }
+        }
+        let [latest, before] = [equal.pop_last(), equal.pop_last()];
+        let is_in_rhythm = |((latest, is_alike), (before, was_alike)): ((Day, bool), (Day, bool))| {
+            let (beat, since) = (latest.0 - before.0, today.0.saturating_sub(latest.0));
+            is_alike && was_alike && beat >= SHORTEST_BEAT_DAYS && since.abs_diff(beat) <= beat / 4
+        };
+        last.max(latest.filter(|_| !latest.zip(before).is_some_and(is_in_rhythm)).map(|it| it.0))
     }
 }
 
 /// One such transfer of a proposal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OtherTransfer {
-    /// Among all transfers of the proposal, from 1.
+    /// Among all transfers of the proposal, from 1. Release 63808975 kept none.
     pub place: usize,
     /// See [`Likeness`].
     pub likeness: Likeness,
@@ -84,46 +100,36 @@ pub enum Repeat {
     NamesABill,
 }
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Made {
-    /// Or 0, if that cannot be cancelled.
-    run: u32,
-    day: Day,
-    likeness: Likeness,
-}
+impl Record {
+    fn others(&self) -> impl Iterator<Item = (Day, &Likeness)> {
+        self.payments().flat_map(|(day, _, _, others)| others.iter().map(move |it| (day, &it.likeness)))
+    }
 
-/// Those of the last [`DOUBT_DAYS`]. They have only the room that all else leaves in a backup.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OtherTransfers {
-    /// Oldest first.
-    made: Vec<Made>,
-    lost_through: Option<Day>,
-    /// By run.
-    left_out: BTreeMap<u32, BTreeSet<usize>>,
-}
-
-impl OtherTransfers {
     /// For each of these, whether it may have been paid already.
     pub fn repeats(&self, proposed: &[OtherTransfer], today: Day) -> Vec<Option<Repeat>> {
-        let days_since = |day: Day| today.0.saturating_sub(day.0);
-        let recent = self.made.iter().filter(|it| days_since(it.day) <= DOUBT_DAYS);
-        let by_payee = by_payee(recent);
-        let unknown = self.lost_through.filter(|&day| days_since(day) <= SAME_AMOUNT_DAYS);
+        let mut by_payee = HashMap::<Hash, Vec<_>>::new();
+        for made @ (_, likeness) in self.others().filter(|_| !proposed.is_empty()) {
+            likeness.payee.iter().for_each(|&it| by_payee.entry(it).or_default().push(made));
+        }
+        let is_recent = |day: &Day| today.0.saturating_sub(day.0) <= SAME_AMOUNT_DAYS;
         let repeat = |OtherTransfer { likeness, names_a_bill, .. }: &OtherTransfer| {
-            let earlier = likeness.payee.iter().filter_map(|it| by_payee.get(it)).flatten();
-            let alike = earlier.filter(|it| likeness.may_repeat(&it.likeness, days_since(it.day)));
-            let like = alike.map(|it| it.day).max().map(Repeat::Like);
-            like.or(names_a_bill.then_some(Repeat::NamesABill)).or(unknown.map(Repeat::Unknown))
+            let to_its_payee = || likeness.payee.iter().filter_map(|it| by_payee.get(it));
+            let like = to_its_payee().filter_map(|all| likeness.last_like(all, today)).max();
+            // The firm has answered for a payee that it has paid since.
+            let gap =
+                self.gap().filter(|gap| is_recent(gap) || to_its_payee().flatten().all(|it| it.0 < *gap));
+            let unknown = gap.max(self.others_lost_through.filter(is_recent));
+            like.map(Repeat::Like)
+                .or(names_a_bill.then_some(Repeat::NamesABill))
+                .or(unknown.map(Repeat::Unknown))
         };
         proposed.iter().map(repeat).collect()
     }
 
     /// Tells whether one may have paid a bill with this amount and this supplier's name, before that was a member.
-    pub(super) fn may_have_paid(&self, today: Day) -> impl Fn(&Key, u64, &str) -> bool {
+    pub(super) fn may_have_paid(&self) -> impl Fn(&Key, u64, &str) -> bool {
         let mut by_number = HashMap::<Hash, Vec<&Likeness>>::new();
-        for Made { likeness, .. } in
-            self.made.iter().filter(|it| today.0 <= it.day.0.saturating_add(DOUBT_DAYS))
-        {
+        for (_, likeness) in self.others() {
             likeness.numbers.iter().for_each(|&it| by_number.entry(it).or_default().push(likeness));
         }
         move |key, cents, name| {
@@ -138,87 +144,20 @@ impl OtherTransfers {
         all.filter(|(it, repeat)| it.is_meant_again || repeat.is_none()).map(|it| it.0).collect()
     }
 
-    /// Those that this run has passed on, if they can still be told by the [`digest`] that it keeps.
+    /// Those that this run has passed on, if this computer has them all.
     pub(super) fn passed_by<'a>(
         &self,
-        run: u32,
-        kept: u32,
+        run: PaymentRun,
         proposed: &'a [OtherTransfer],
     ) -> Option<Vec<&'a OtherTransfer>> {
-        let own = by_payee(self.made.iter().filter(|it| it.run == run));
-        let is_own = |OtherTransfer { likeness, .. }: &&OtherTransfer| {
-            let to_its_payee = likeness.payee.first().and_then(|it| own.get(it));
-            to_its_payee.into_iter().flatten().any(|it| it.likeness == *likeness)
-        };
-        let was_not_left_out =
-            |it: &&OtherTransfer| self.left_out.get(&run).is_none_or(|all| !all.contains(&it.place));
-        let choices = [
-            Vec::from_iter(proposed.iter().filter(was_not_left_out)),
-            proposed.iter().filter(is_own).collect(),
-            proposed.iter().filter(|it| it.is_meant_again).collect(),
-            Vec::new(),
-        ];
-        choices.into_iter().find(|it| digest(it) == kept)
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.made.is_empty()
-    }
-
-    pub(super) fn note(
-        &mut self,
-        run: u32,
-        proposed: &[OtherTransfer],
-        passing: &[&OtherTransfer],
-        today: Day,
-    ) {
-        let [most_runs, most_places] = MOST_RUNS_AND_PLACES;
-        let is_left_out = |place: &usize| passing.binary_search_by_key(place, |it| it.place).is_err();
-        let left_out = BTreeSet::from_iter(proposed.iter().map(|it| it.place).filter(is_left_out));
-        self.left_out.extend((1..=most_places).contains(&left_out.len()).then_some((run, left_out)));
-        if self.left_out.len() > most_runs {
-            self.left_out.pop_first();
+        let entry =
+            self.payments().find(|it| it.1.is_some_and(|it| it.id == run.id && it.number == run.number));
+        let mut left = HashMap::<_, usize>::new();
+        for other in entry.into_iter().flat_map(|(.., others)| others) {
+            *left.entry((other.place, &other.likeness)).or_default() += 1;
         }
-        self.made.retain(|it| today.0 <= it.day.0.saturating_add(DOUBT_DAYS));
-        self.made.extend(passing.iter().map(|it| Made { run, day: today, likeness: it.likeness.clone() }));
+        let mut take = |key| left.get_mut(&key).filter(|it| **it > 0).map(|it| *it -= 1).is_some();
+        let own = proposed.iter().filter(|it| take((it.place, &it.likeness)) || take((0, &it.likeness)));
+        Some(Vec::from_iter(own)).filter(|it| it.len() == run.others)
     }
-
-    /// Says whether that run had any.
-    pub(super) fn cancel(&mut self, run: u32) -> bool {
-        self.made.extract_if(.., |it| it.run == run && run > 0).count() > 0
-    }
-
-    /// Takes those of a sheet that is not believed, whose runs have other numbers.
-    pub(super) fn add_all(&mut self, other: &Self, today: Day) {
-        self.made.extend(other.made.iter().map(|it| Made { run: 0, day: it.day.min(today), ..it.clone() }));
-        self.made.sort_by_key(|it| (it.day, it.run, it.likeness.cents, it.likeness.payee.first().copied()));
-        self.made.dedup();
-        self.lose_through(other.lost_through.min(Some(today)));
-    }
-
-    pub(super) fn lose_through(&mut self, day: Option<Day>) {
-        self.lost_through = self.lost_through.max(day);
-    }
-
-    /// Says whether there were any.
-    pub(crate) fn forget_the_older_half(&mut self) -> bool {
-        let last_day = self.made.drain(..self.made.len().div_ceil(2)).map(|it| it.day).max();
-        self.lose_through(last_day);
-        last_day.is_some()
-    }
-}
-
-fn by_payee<'a>(all: impl Iterator<Item = &'a Made>) -> HashMap<Hash, Vec<&'a Made>> {
-    let mut by_payee = HashMap::<_, Vec<_>>::new();
-    for made in all {
-        made.likeness.payee.iter().for_each(|&it| by_payee.entry(it).or_default().push(made));
-    }
-    by_payee
-}
-
-/// Of their places.
-pub(super) fn digest(transfers: &[&OtherTransfer]) -> u32 {
-    let places = Vec::from_iter(transfers.iter().map(|it| it.place));
-    let [a, b, c, d, ..] = Digest::of("gridlock v4 other transfers", &places).0;
-    u32::from_le_bytes([a, b, c, d])
 }

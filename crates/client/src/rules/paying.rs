@@ -30,6 +30,12 @@ pub struct Paying {
     pub net_transfers: Vec<NetTransfer>,
     /// Those that pay no bill of the book.
     pub other_transfers: Vec<OtherTransfer>,
+    /// To which account each bill is paid, if we write that.
+    pub accounts: BTreeMap<Key, String>,
+    /// See [`PaymentRun::ticket`](super::PaymentRun::ticket).
+    pub ticket: u32,
+    /// If its run was made before, a person wants that file again.
+    pub repeats: bool,
 }
 
 /// One of those.
@@ -89,7 +95,7 @@ impl Row {
 }
 
 impl Paid {
-    /// That of a bill which was [settled](super::Settled) and returns. No amount is believed, and its day is not known.
+    /// That of a bill which was [paid](super::Record) and returns. No amount is believed, and its day is not known.
     pub(super) const SETTLED: Self =
         Self { on: Day(0), awaits_entry: false, figure: None, outdated_cents: Some(0), way: Way::ByHand };
 }
@@ -373,7 +379,7 @@ impl<'a> Reckoning<'a> {
     fn figure(&self, bill @ Bill { key, cents }: Bill) -> Result<u64, NoFigure> {
         let Self { sheet, facts, booked, .. } = *self;
         let mark = sheet.rows.get(&key);
-        let paid = mark.and_then(|row| row.paid).or(sheet.settled.has(key).then_some(Paid::SETTLED));
+        let paid = mark.map_or(sheet.record.has_paid(key).then_some(Paid::SETTLED), |row| row.paid);
         match paid.map(|it| it.way) {
             Some(Way::InRun(transfer)) => return Err(NoFigure::InPaymentRun(transfer.run)),
             Some(Way::ByHand) if self.is_for_a_run => return Err(NoFigure::PaidBefore),
@@ -384,7 +390,9 @@ impl<'a> Reckoning<'a> {
         }
         let row = mark.filter(|row| row.is_in_files());
         // A lost book may have had a bill that is not listed here.
-        if row.map_or(sheet.marks_lost_on.is_some(), |row| row.lacks_marks) {
+        if row.map_or(sheet.marks_lost_on.or(sheet.record.lacks_bills_through()).is_some(), |row| {
+            row.lacks_marks
+        }) {
             return Err(NoFigure::MissingMarks);
         }
         let outdated_cents = paid.and_then(|it| it.outdated_cents);
@@ -427,8 +435,7 @@ impl<'a> Reckoning<'a> {
         let sheet = self.sheet;
         let mark = sheet.rows.get(&key);
         let is_listed = mark.is_some_and(Row::is_in_files);
-        let is_barred =
-            sheet.barred.has(key) || sheet.settled.has(key) || (self.is_for_a_run && sheet.bars(key));
+        let is_barred = sheet.bars(key);
         if !is_listed && (is_barred || (self.is_for_a_run && self.have_left.contains(&Trace::of(&key)))) {
             return Err(NoFigure::PaidBefore);
         }

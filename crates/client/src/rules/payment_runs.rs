@@ -9,8 +9,8 @@ use gridlock_book::{Day, Side};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Bill, Doubt, Facts, Figure, Key, NoFigure, Outcome, Paying, Rejection, Row, Sheet, Transfer, Way,
-    other_transfers, parse_day,
+    Bill, Doubt, Event, Facts, Figure, Key, NoFigure, Outcome, Paying, Rejection, Row, Sheet, Transfer, Way,
+    parse_day,
 };
 
 /// So many can be repeated. The bills of earlier ones keep their marks.
@@ -27,8 +27,12 @@ pub struct PaymentRun {
     pub day: Day,
     /// How many bills it has.
     pub bills: usize,
-    /// Tells which [other transfers](Paying::other_transfers) it has.
-    pub others_digest: u32,
+    /// How many [other transfers](Paying::other_transfers) it has.
+    pub others: usize,
+    /// The ticket with which it was made. It is random, so it tells its file from those of other firms.
+    pub id: u32,
+    /// The folder that holds this ticket answers for its file. It passes to whoever has last asked for that again.
+    pub ticket: u32,
 }
 
 /// What a request comes to.
@@ -99,14 +103,15 @@ impl Sheet {
             return Ok(paying.bills.len());
         }
         let day = facts.now.day;
-        let others = self.other_transfers.passing(&paying.other_transfers, day);
-        let others_digest = other_transfers::digest(&others);
+        let others = self.record.passing(&paying.other_transfers, day);
         let mut run = PaymentRun {
             number: self.payment_runs_made.saturating_add(1),
             request,
             day,
             bills: 0,
-            others_digest,
+            others: others.len(),
+            id: paying.ticket,
+            ticket: paying.ticket,
         };
         for (bill, cents) in paying.bills.iter().zip(figures.into_iter().flatten()) {
             let row = self.row(bill.key);
@@ -125,7 +130,6 @@ impl Sheet {
         }
         if run.bills > 0 || !others.is_empty() {
             self.note_taken_credits(run.number, &paying, facts);
-            self.other_transfers.note(run.number, &paying.other_transfers, &others, day);
             self.payment_runs_made = run.number;
             self.payment_runs.push(run);
             self.payment_runs.drain(..self.payment_runs.len().saturating_sub(RUNS_KEPT));
@@ -151,7 +155,7 @@ impl Sheet {
         let bills =
             Vec::from_iter(paying.bills.iter().zip(self.figures_of_a_run(paying, facts)).map(verdict));
         let Some(run) = run else {
-            let others = self.other_transfers.passing(&paying.other_transfers, facts.now.day);
+            let others = self.record.passing(&paying.other_transfers, facts.now.day);
             let why = bills.iter().filter_map(|it| it.err()).find(|it| it.holds_up_a_run(facts));
             return match why.or(others.first().map(|_| NoFigure::NotSaved)) {
                 Some(why) => Err(NoTransfers::Waits(why)),
@@ -159,14 +163,14 @@ impl Sheet {
             };
         };
         let has_its_bills = bills.iter().flatten().filter(|it| it.run == run.number).count() == run.bills;
-        let others = self.other_transfers.passed_by(run.number, run.others_digest, &paying.other_transfers);
+        let others = self.record.passed_by(run, &paying.other_transfers);
         let others = others.filter(|_| has_its_bills).ok_or(NoTransfers::Outdated(run))?;
         Ok(Transfers { run: Some(run), bills, others: others.iter().map(|it| it.place).collect() })
     }
 
     /// A bill that is not listed may have been paid while its supplier was no member.
     fn figures_of_a_run(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
-        let was_another = self.other_transfers.may_have_paid(facts.now.day);
+        let was_another = self.record.may_have_paid();
         let figure = |(Bill { key, cents }, figure): (&Bill, _)| match cents {
             Some(cents) if !self.rows.contains_key(key) && was_another(key, *cents, "") => {
                 Err(NoFigure::PaidBefore)
@@ -177,16 +181,17 @@ impl Sheet {
     }
 
     /// For a file that the bank has not carried out. Its bills then wait for newer files, or for the next run.
-    pub(super) fn cancel_payment_run(&mut self, number: u32, given_ms: u64) -> Outcome {
+    pub(super) fn cancel_payment_run(&mut self, number: u32, given_ms: u64, today: Day) -> Outcome {
         let is_in_it = |row: &Row| row.transfer().is_some_and(|it| it.run == number);
         let keys = Vec::from_iter(self.rows.iter().filter(|it| is_in_it(it.1)).map(|it| *it.0));
-        let had_others = self.other_transfers.cancel(number);
+        let is_recorded = self.record.payments().any(|it| it.1.is_some_and(|run| run.number == number));
         if self.payment_runs.extract_if(.., |it| it.number == number).count() == 0
             && keys.is_empty()
-            && !had_others
+            && !is_recorded
         {
             return Err(Rejection::NoSuchPaymentRun(number));
         }
+        self.record.add(today, Event::Cancelled(number));
         self.taken_credits.retain(|it| it.run != number);
         for &key in &keys {
             let row = self.row(key);

@@ -91,7 +91,7 @@ impl Room<'_> {
         keep(sheet, count);
         if !self.holds(sheet, facts) {
             let out = std::mem::take(&mut sheet.rows).into_iter().filter(|(_, row)| row.may_be_paid());
-            out.for_each(|(key, row)| sheet.bar(key, &row));
+            out.for_each(|(key, row)| sheet.bar(key, &row, facts.now.day));
             sheet.credits.clear();
             sheet.awaits_files = true;
             sheet.marks_lost_on = sheet.marks_lost_on.max(Some(facts.now.day));

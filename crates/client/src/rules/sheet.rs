@@ -10,8 +10,8 @@ use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Barred, Cash, Credited, Doubt, Extent, Facts, Missing, Moment, OtherTransfers, Paid, PaymentRun, Quoted,
-    Seen, Settled, Stop, TakenCredit, Trace,
+    Barred, Cash, Credited, Doubt, Extent, Facts, Missing, Moment, Paid, PaymentRun, Quoted, Record, Seen,
+    Stop, TakenCredit, Trace,
 };
 use crate::Choices;
 
@@ -128,6 +128,8 @@ pub struct Sheet {
     pub einvoices_forgotten_through: Option<Day>,
     /// The last few changes that it has taken from a queue, so that none is taken again after a crash.
     pub applied: Vec<u32>,
+    /// Those of them that it has rejected.
+    pub rejected: Vec<u32>,
     /// The exports that the rows come from.
     pub exports: Vec<ExportFile>,
     /// The most room that the sheet has needed in each of the last months.
@@ -136,20 +138,14 @@ pub struct Sheet {
     pub traces: Vec<Trace>,
     /// See [`Barred`].
     pub barred: Barred,
-    /// Likewise the bills that went through `pay`, and that the files have not yet shown to be settled.
-    pub barred_as_paid: Barred,
-    /// When some of those last had no room. Nothing ends that.
-    pub paid_lost_on: Option<Day>,
-    /// See [`Settled`].
-    pub settled: Settled,
+    /// See [`Record`].
+    pub record: Record,
     /// The last few, oldest first.
     pub payment_runs: Vec<PaymentRun>,
     /// How many there have been.
     pub payment_runs_made: u32,
     /// Oldest first.
     pub taken_credits: Vec<TakenCredit>,
-    /// See [`OtherTransfers`].
-    pub other_transfers: OtherTransfers,
     /// The lists' unallocated credits, by their own numbers.
     pub credits: BTreeMap<Key, u64>,
     /// See [`Export::ids_of_credits`](super::Export::ids_of_credits). They are only for display.
@@ -351,7 +347,7 @@ impl Row {
     }
 
     /// Its amount and its date of issue.
-    pub(super) fn billed(&self) -> Option<(u64, Option<Day>)> {
+    pub(crate) fn billed(&self) -> Option<(u64, Option<Day>)> {
         self.invoice.as_ref().map(|it| (it.amount_cents, self.issued())).or(self.last_billed)
     }
 
@@ -479,14 +475,13 @@ impl Sheet {
 
     /// The row of this number, which is made if it is new.
     pub(crate) fn row(&mut self, key: Key) -> &mut Row {
-        let is_settled = self.settled.remove(key);
-        let is_paid = self.barred_as_paid.remove(key) || is_settled;
+        let is_paid = self.record.has_paid(key);
         let is_withdrawn = self.barred.remove(key)
             || is_paid
             || self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
         self.rows.entry(key).or_insert_with(|| Row {
             is_withdrawn,
-            paid: is_settled.then_some(Paid::SETTLED),
+            paid: is_paid.then_some(Paid::SETTLED),
             lacks_marks: self.marks_lost_on.is_some(),
             doubts: is_paid.then_some(Doubt::WentThroughPay).into_iter().collect(),
             ..Row::default()

@@ -60,6 +60,9 @@ impl Twins {
                 alike.new.insert(key, parse_day(&invoice.issued));
             }
         }
+        for (key, (cents, issued)) in sheet.record.bills().filter_map(|it| Some((it.key, it.billed?))) {
+            all.entry((key.account(), cents)).and_modify(|alike| alike.earlier.extend([(key, issued)]));
+        }
         for (key, setoffs) in &facts.setoffs {
             let Some(first) = setoffs.first() else { continue };
             if let Some(alike) = all.get_mut(&(key.account(), first.cents.saturating_add(first.left_cents))) {
@@ -157,5 +160,6 @@ fn is_a_twin(sheet: &Sheet, key: &Key, facts: &Facts) -> bool {
             && row.closed != Some(Closed::Credited { is_whole: true })
     };
     let unconfirmed = facts.setoffs_after(sheet.said_booked(), key);
-    sheet.rows.get(key).is_some_and(stands) || unconfirmed.first().is_some_and(|it| it.run <= sheet.booked)
+    sheet.rows.get(key).map_or(sheet.record.has_paid(*key), stands)
+        || unconfirmed.first().is_some_and(|it| it.run <= sheet.booked)
 }

@@ -1,13 +1,12 @@
 //! What an office says for all its clients at once, beside sending their files.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use gridlock_client::rules::Change;
 use gridlock_protocol::{Account, RunId};
 use jiff::civil::Date;
 use serde::Deserialize;
 
 use super::board::Row;
-use crate::commands::output::write_file;
 use crate::commands::saving;
 use crate::failure::Failure;
 use crate::payees::Accounts;
@@ -15,7 +14,6 @@ use crate::payment_run::{Plan, Request, Written};
 use crate::reading::Given;
 use crate::session::Session;
 use crate::standing::Matter;
-use crate::watched::Done;
 
 const TO_BANK: &str = "to-bank";
 
@@ -60,12 +58,7 @@ pub struct Paying {
 
 impl Paying {
     /// The part that servers can see. It writes a pain.001 once the client has said from which account it pays.
-    pub fn start(
-        session: &Session,
-        day: Date,
-        account: &mut Option<Account>,
-        done: &mut Done,
-    ) -> Result<Self> {
+    pub fn start(session: &Session, day: Date, account: &mut Option<Account>) -> Result<Self> {
         let is_csv = Accounts::of(&session.firm)?.own.is_none();
         let request = Request {
             due_by: Some(day),
@@ -74,12 +67,9 @@ impl Paying {
             from: None,
             new_accounts: Vec::new(),
             again: None,
+            is_unattended: true,
         };
         let plan = Plan::of(session, request, Given::default())?;
-        if !plan.was_made_before {
-            done.unwritten_requests.extend(plan.paying.request.map(|it| (it, day)));
-            done.store(&session.firm)?;
-        }
         session.firm.enqueue(Change::Pay(plan.paying.clone()))?;
         // Every connection ends with this runtime.
         let network = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -94,42 +84,15 @@ impl Paying {
 
     /// Writes its file once, and only if the run was made here, since the bank may have it otherwise. Gives its path, and
     /// what is left out.
-    pub fn finish(
-        self,
-        session: &Session,
-        account: &Account,
-        done: &mut Done,
-    ) -> Result<(Option<String>, Vec<Matter>)> {
-        let request = self.plan.paying.request.filter(|it| done.unwritten_requests.contains_key(it));
-        let Written { file, run, unpaid, .. } = self.plan.finish(session, account)?;
+    pub fn finish(self, session: &Session, account: &Account) -> Result<(Option<String>, Vec<Matter>)> {
+        let folder = session.firm.path().join(TO_BANK);
+        let Written { file, unpaid, .. } = self.plan.finish(session, account)?;
         let matters = unpaid.iter().map(|it| Matter::new("not_paid", it)).collect();
-        let Some(request) = request else { return Ok((None, matters)) };
-        let mut written = None;
-        if let Some((file, run)) = file.zip(run) {
-            let folder = session.firm.path().join(TO_BANK);
-            std::fs::create_dir_all(&folder).with_context(|| format!("cannot write {}", folder.display()))?;
-            let path = folder.join(format!("payment-run-{}.{}", run.number, self.extension));
-            write_file(&path, file)?;
-            written = Some(path.display().to_string());
-        }
-        done.unwritten_requests.remove(&request);
-        done.store(&session.firm)?;
-        Ok((written, matters))
+        let Some(file) = file.filter(|it| it.is_the_first) else { return Ok((None, matters)) };
+        let path = folder.join(format!("payment-run-{}.{}", file.run.number, self.extension));
+        // If this fails, so does the writing, which says why.
+        std::fs::create_dir_all(&folder).ok();
+        file.write(&session.firm, &path)?;
+        Ok((Some(path.display().to_string()), matters))
     }
-}
-
-/// The runs that were made here and have had no file. No other request takes their bills.
-pub fn unwritten_runs(session: &Session) -> Result<Vec<Matter>> {
-    let requests = Done::of(&session.firm).unwrap_or_default().unwritten_requests;
-    if requests.is_empty() {
-        return Ok(Vec::new());
-    }
-    let sheet = session.firm.sheet()?;
-    let matter = |(request, day)| {
-        let number = sheet.payment_run(request)?.number;
-        let message =
-            format!("Payment run {number} has no file yet. Ask again for the bills that are due by {day}.");
-        Some(Matter::new("not_paid", message))
-    };
-    Ok(requests.into_iter().filter_map(matter).collect())
 }

@@ -8,7 +8,7 @@ use gridlock_protocol::{Account, CharterId, FirmId, RunId};
 use serde::Serialize;
 
 use super::board::Task;
-use super::orders::{Orders, Paying, unwritten_runs};
+use super::orders::{Orders, Paying};
 use crate::commands::{round, watch};
 use crate::failure::{Failure, code_of};
 use crate::page::sentence;
@@ -95,7 +95,6 @@ impl Report {
         };
         let failure = self.attention.first().map(|it| it.code);
         self.attention.extend(remarks);
-        self.attention.extend(unwritten_runs(&session)?);
         self.attention.extend(empty_inbox(&session, &standing));
         self.attention.extend(standing.matters().into_iter().filter(|it| Some(it.code) != failure));
         for matter in self.attention.iter_mut().filter(|it| it.code == "confirm") {
@@ -122,8 +121,8 @@ impl Report {
         remarks.extend(outcome.why_not_booked.map(|why| Matter::new("not_booked", why)));
         let paid = outcome.saved.and_then(|()| {
             let Some(day) = orders.pay_due_by else { return Ok(()) };
-            let paying = Paying::start(session, day, account, &mut done)?;
-            let (file, unpaid) = paying.finish(session, account.as_ref().ok_or_else(unsure)?, &mut done)?;
+            let paying = Paying::start(session, day, account)?;
+            let (file, unpaid) = paying.finish(session, account.as_ref().ok_or_else(unsure)?)?;
             self.to_bank = file;
             remarks.extend(unpaid);
             Ok(())

@@ -3,7 +3,7 @@
 import { askWhatIsBooked } from "./amount.js";
 import { $, busy, call, el, fill, guarded, link, plural, save } from "./common.js";
 
-/** @typedef {{number: number, date: string, bills: number}} Made */
+/** @typedef {{number: number, date: string, bills: number, sum: string?, due_by: string?}} Made */
 
 const field = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ ($(id));
 const alert = /** @type {HTMLElement} */ ($("run-alert"));
@@ -34,6 +34,12 @@ function askWhichAreMeant(transfers) {
     transfers.map(({ message }, place) => el("p", {}, el("label", { className: "check" }, repeats[place].box, message))));
 }
 
+/**
+ * The run whose file is on offer.
+ * @type {number?}
+ */
+let shownRun = null;
+
 async function makeTheFile() {
   const [given] = field("run-file").files ?? [];
   const [dueBy, booked, format, from, newAccount] = ["due", "booked", "format", "from", "new"].map((it) => field(`run-${it}`).value.trim());
@@ -49,13 +55,17 @@ async function makeTheFile() {
     new_accounts: newAccount === "" ? [] : [newAccount],
     again: repeats.length === 0 ? null : repeats.filter((it) => it.box.checked).map((it) => it.number).join() || "none",
   };
-  const { file, sentences, payment_run, unknown_payees, repeated_transfers } = await busy("Taking the bills out…", call("POST", "payment-run", given ?? null, JSON.stringify(order)));
+  const { file, sentences, payment_run, why_no_file, unknown_payees, repeated_transfers } = await busy("Taking the bills out…", call("POST", "payment-run", given ?? null, JSON.stringify(order)));
   askWhoTheyAre(unknown_payees ?? []);
   askWhichAreMeant(repeated_transfers ?? []);
   if (unknown_payees || repeated_transfers) return;
-  const download = () => save(`payment-run${payment_run === null ? "" : `-${payment_run}`}.${format}`, format === "csv" ? "text/csv" : "application/xml", file);
+  shownRun = payment_run;
+  const download = guarded(async () => {
+    await call("POST", "save-payment-run", payment_run);
+    save(`payment-run-${payment_run}.${format}`, format === "csv" ? "text/csv" : "application/xml", file);
+  }, alert);
   fill($("run-outcome"), sentences.map((/** @type {string} */ it) => el("p", {}, it)),
-    el("p", {}, file === null ? "Nothing is left to pay." : [link("Save the file", download), ". Give it to the bank once, and pay nothing else on these bills."]));
+    el("p", {}, file === null ? why_no_file : [link("Save the file", download), ". Give it to the bank once, and pay nothing else on these bills."]));
   /** @type {HTMLFormElement} */ ($("payment-run")).reset();
 }
 
@@ -71,19 +81,28 @@ export function paymentRuns(queue) {
     fill($("run-outcome"));
     await queue("cancel-payment-run", number);
   }, alert);
+  /** @param {string} day */
+  const askAgain = (day) => () => {
+    field("run-file").value = "";
+    field("run-due").value = day;
+    /** @type {HTMLFormElement} */ ($("payment-run")).requestSubmit();
+  };
   const show = async () => {
     if (!$("payment-runs")?.hasAttribute("open")) return;
     const { made, runs, from } = await call("GET", "payment-runs", undefined);
     if (booked.dataset.runs !== `${runs}`) askWhatIsBooked(booked, runs);
     booked.dataset.runs = `${runs}`;
     field("run-from").defaultValue = from ?? "";
-    fill($("runs-made"), made.map((/** @type {Made} */ { number, date, bills }) => el("li", {},
-      `Payment run ${number} of ${date}, with ${plural(bills, "bill")}. `, link("The bank has refused it", cancel(number)))));
+    if (shownRun !== null && !made.some((/** @type {Made} */ it) => it.number === shownRun)) fill($("run-outcome"));
+    fill($("runs-made"), made.map((/** @type {Made} */ { number, date, bills, sum, due_by }) => el("li", {},
+      `Payment run ${number} of ${date}, with ${plural(bills, "bill")}${due_by ? ` due by ${due_by}` : ""}${sum ? `, on which it pays ${sum}` : ""}. `, link("The bank has refused it", cancel(number)),
+      due_by !== null && [". ", link("Get its file again", askAgain(due_by))])));
   };
   field("run-file").addEventListener("change", () => askWhichAreMeant([]));
   $("payment-runs")?.addEventListener("toggle", guarded(show, alert));
   $("payment-run")?.addEventListener("submit", guarded(async () => {
     fill($("run-outcome"));
+    shownRun = null;
     field("run-button").disabled = true;
     await makeTheFile().finally(() => (field("run-button").disabled = false));
     await show();
