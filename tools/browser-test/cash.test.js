@@ -29,5 +29,10 @@ scene("only a firm that asks sees the deposit, and it pays in, takes out and lea
   assert.equal(a("cash").cash.deposit_cents, 40_000);
 
   await press(page, "#cash-leave");
+  await page.see("our deposit would be forgotten here");
+  await set(page, "#cash-amount", "400");
+  await press(page, "#cash-pay-out");
+  await page.see("Your deposit with FUND is EUR 0.00");
+  await press(page, "#cash-leave");
   await page.see("You use no fund.");
 });

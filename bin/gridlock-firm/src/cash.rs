@@ -3,8 +3,8 @@
 use anyhow::{Result, bail, ensure};
 use gridlock_book::{Invoice, MAX_AMOUNT_CENTS, normalise_firm_id};
 use gridlock_bookkeeping::Money;
-use gridlock_client::Error;
 use gridlock_client::rules::{CashChange, CashRejection, Change, Rejection, Totals};
+use gridlock_client::{Error, closed_runs};
 use gridlock_protocol::{Account, RunId};
 use serde_json::{Value, json};
 
@@ -96,7 +96,12 @@ impl Session {
                     to: Totals { asked_cents: from.asked_cents.saturating_add(cents), ..from },
                 }
             }
-            Wish::Leave => CashChange::Leave,
+            Wish::Leave => {
+                let may_pay_in = "nothing has changed: a closed run may still add to your deposit. Leave once it is published";
+                let is_quiet = account.into_iter().flat_map(closed_runs).next().is_none();
+                ensure!(is_quiet || own.is_none(), Failure::new("waits_for_run", may_pay_in));
+                CashChange::Leave
+            }
         };
         let asked_cents = match change {
             CashChange::Amend { from, to } => to.asked_cents - from.asked_cents,

@@ -16,7 +16,6 @@ impl Session {
         let first =
             first.ok_or_else(|| Failure::new("usage", format!("{month:?} is no month such as 2027-01")))?;
         let (firm, last) = (&self.firm, first.last_of_month());
-        let with_setoffs = firm.runs_with_setoffs()?;
         let (mut statements, mut missing) = (Vec::new(), Vec::new());
         let mut before = (RunId(0), None);
         for run in firm.runs()? {
@@ -29,12 +28,11 @@ impl Session {
                     "The statements of runs {} to {run} are erased, and may be of this month. Their sum is that of run {run}.",
                     before.0.next()
                 ));
-            } else if (first..=last).contains(&date) && with_setoffs.contains(&run) {
-                statements.push(Statement::new(
-                    self.heading(run, date),
-                    firm.lines_with_a_setoff(run)?,
-                    |_, _| None,
-                )?);
+            } else if (first..=last).contains(&date) {
+                let lines = firm.lines_with_a_setoff(run)?;
+                if !lines.is_empty() {
+                    statements.push(Statement::new(self.heading(run, date), lines, |_, _| None)?);
+                }
             }
             before = (run, if is_a_sum { before.1 } else { Some(date) });
         }

@@ -47,7 +47,7 @@ enum Command {
         #[arg(value_parser = cents)]
         amount: Option<u64>,
     },
-    /// Stop using the fund. What it holds for you stays there until you ask for it.
+    /// Stop using the fund, once you have taken your deposit out.
     Leave,
 }
 

@@ -248,6 +248,11 @@ fn a_user_takes_money_out_changes_its_limit_and_leaves() {
     assert_eq!(a.cash_rows(), [1980, 20]);
     assert_eq!(a.error_of("cash join C --accept-up-to 1"), "other_role");
     assert_eq!(a.refusal([1, 0, 0], "0 --restate"), "other_role");
+    assert_eq!((a.error_of("cash leave"), a.cash_rows()), ("has_deposit".into(), [1980, 20]));
+    assert_eq!(a.run("cash pay-out")["ask_for_cents"], 2000);
+    a.close();
+    assert_eq!(a.error_of("cash leave"), "waits_for_run");
+    a.publish_cash([0, 0]);
     assert_eq!(a.run("cash leave")["cash"], json!(null));
     assert_eq!((a.cash_rows(), a.offered("C/1")), ([0, 0], 500));
     assert_eq!(a.error_of("cash pay-in 1"), "not_joined");
@@ -308,6 +313,7 @@ fn a_net_line_that_was_booked_on_the_fund_as_a_partner_is_no_refund() {
     let a = user();
     a.night_of_cash([150, 600]);
     assert_eq!(a.send_booked(1, "C/1=50 >C/2=70 >B/=-450")["refunds"], json!([]));
+    a.run("cash pay-out");
     assert_eq!(a.run("cash leave")["refunds"], json!([]));
 }
 

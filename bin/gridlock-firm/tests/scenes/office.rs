@@ -179,6 +179,19 @@ fn a_month_has_its_own_setoffs_with_totals_and_says_what_it_may_lack() {
 }
 
 #[test]
+fn a_month_keeps_its_booked_runs_however_old_they_are() {
+    let a = Desk::new().with_a_sale();
+    let line = format!("statement --month {}", &a.date(0)[..7]);
+    a.send("1=100");
+    a.night("1=30");
+    for night in 0..40 {
+        a.send_booked(1, &format!("1=70 C/{}=5", 100 + night));
+        a.night("");
+    }
+    assert_eq!(a.run(&line)["partners"][0]["payable_cents"], 3000);
+}
+
+#[test]
 fn a_month_names_the_runs_whose_statements_are_erased() {
     let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=100");

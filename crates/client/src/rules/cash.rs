@@ -103,7 +103,7 @@ pub enum CashChange {
         /// What it wants.
         to: Totals,
     },
-    /// A user stops taking part.
+    /// A user without a deposit stops taking part.
     Leave,
 }
 
@@ -154,6 +154,10 @@ pub enum CashRejection {
     #[error("more has been released to {0} than this file says it has asked for. Give today's file")]
     AlreadyReleased(String),
     #[error(
+        "your deposit would be forgotten here. First take it out with `cash pay-out`, and ask the fund for it"
+    )]
+    HasDeposit,
+    #[error(
         "this is from an earlier command, or the account has changed since. Repeat it, if you still mean it"
     )]
     Outdated,
@@ -171,6 +175,7 @@ impl CashRejection {
             Self::Disagrees(_) => "postings_disagree",
             Self::Fallen(_) | Self::AlreadyReleased(_) => "old_files",
             Self::Lacks(_) => "lacks_an_account",
+            Self::HasDeposit => "has_deposit",
             Self::Outdated => "outdated",
         }
     }
@@ -276,7 +281,14 @@ impl CashChange {
         }
         let reliable = old.filter(|old| old.basis.is_some());
         match self {
-            Self::Leave => Ok(None),
+            Self::Leave => {
+                let mut accounts = reliable.into_iter().flat_map(|it| it.accounts.values());
+                if accounts.any(|it| it.totals.deposit_cents() > 0) {
+                    Err(CashRejection::HasDeposit)
+                } else {
+                    Ok(None)
+                }
+            }
             _ if is_stale => Err(CashRejection::Outdated),
             Self::Accounts { users, posted_through, is_restated } => {
                 if !is_restated && reliable.is_none() {
