@@ -25,7 +25,16 @@ We could not get e-SLOG's own specification. Its amounts and its mandate are fro
 
 They are from the test data of KoSIT, the ZUGFeRD corpus, the EN 16931 validation, OCA's Italian modules, `ph-fatturapa`, GOBL, `ksefuj`, `ksef-fop`, `nFacturae` and one Slovenian importer. Equal files count once. Each was read by both programs as its buyer's, with its currency set to euros. Many are broken on purpose, or are fragments.
 
-COUNTS
+| Format | Tried | Offered by 63808975 | Of those, now wait | Offered, and out of runs until an answer |
+|---|---|---|---|---|
+| UBL | 135 | 73 | 1 | 5 |
+| CII, also from PDFs | 140 | 86 | 1 | 6 |
+| FatturaPA | 174 | 134 | 20, and one invoice in each of 3 lots | 23 |
+| KSeF | 187 | 67 | 5 | 2 |
+| Facturae | 13 | 10 | 2 | 0 |
+| e-SLOG | 49 | 9 | 0 | 4 |
+
+No amount that is still offered has changed. Nearly all the FatturaPA files that wait are tests of importers whose payments, total and rates contradict each other, and many are copies of one. Four KSeF files have charges or deductions, and one is an advance invoice. The UBL file adds a third party's claim to its total. One Facturae file counts its subsidy twice in a subtotal. Those seven may have been read rightly before. Of the 40 with another means, 21 say cash.
 
 ## Options
 
@@ -46,6 +55,7 @@ COUNTS
 - A buyer's account is no sign of a direct debit in e-SLOG. All four real invoices that we first looked at have one.
 - Six transfers had a note that advertises direct debits. Beside a transfer's code, only the terms now count.
 - `Zahlbetrag` may be what has been paid, so it is no header of an amount to pay.
+- We took sums to be known by their numbers. Of 89 variants of two files, as people might save them, one was misread in silence: a row with `Total` as its firm's id, whose numbers were added up too. It is now left out.
 
 ## What remains
 

@@ -283,3 +283,12 @@ fn a_lone_credit_is_no_debt_whatever_its_series() {
     let import = answered("Firm,Ref,Amount\nMill,HY-7,4.00", &[]);
     assert!(import.items.is_empty(), "known bug: a credit in its account's only series is read as a debt");
 }
+
+#[test]
+fn a_sum_of_numbers_and_amounts_is_no_debt() {
+    let file = "counterparty,number,amount\nDE1,1,9.00\nDE1,2,4.00\nTotal,3,13.00";
+    let source = Source { side: Some(Side::Payable), ..Source::new("file", file.into()) };
+    let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+    let items = import(&[source], firm, &Settings::default()).items;
+    assert_eq!(Vec::from_iter(items.iter().map(|it| &*it.invoice.number)), ["1", "2"]);
+}

@@ -141,7 +141,7 @@ class BookingOnce(TwoFirms):
     def test_so_is_one_that_was_entered_in_a_register(self):
         date = datetime.date.fromisoformat(self.firm(MILL).statements()[0]["date"])
         self.mill.transfer("RECEIVABLE", "Gridlock", 300, date)
-        self.assertEqual(self.connect([self.mill]), ["say_what_is_booked"])
+        self.assertEqual(self.connect([self.mill]), ["say_what_is_booked", "warning"])
         self.assertEqual(GnuCash(self.mill.file).read()[0], 0)
 
     def test_a_backup_that_lacks_the_invoices_bears_out_no_answer(self):

@@ -3,7 +3,7 @@
 import warnings
 
 import gridlock
-from accounts import BAKER, DUE, MILL, new
+from accounts import BAKER, MILL, new
 from proteus import Model
 from two_firms import TwoFirms
 
@@ -30,11 +30,12 @@ class Paying(TwoFirms):
         self.assertEqual([it["open_cents"] for it in baker.confirm(MILL, "7", open_cents=20_001)["confirmed"]], [20_001])
         self.assertEqual(self.night(), 20_000)
 
-    def test_a_direct_debit_and_an_ordered_payment_are_in_no_run_by_the_day(self):
+    def test_a_direct_debit_and_an_ordered_payment_are_not_paid_twice(self):
         self.enterContext(warnings.catch_warnings(record=True))
         self.found()
-        for cents, number in (100, "debit-1"), (200, "ordered-2"), (400, "plain-3"):
-            self.baker.enter(cents, number)
+        self.baker.enter(100, "debit-1")
+        self.trade(200, "ordered-2")
+        self.trade(200)
         lines = {number: Model.get("account.move.line")(it.lines_to_pay[0].id) for (_, number), it in self.baker.invoices().items()}
         lines["debit-1"].payment_direct_debit = True
         lines["debit-1"].save()
@@ -42,7 +43,9 @@ class Paying(TwoFirms):
         journal = new("account.payment.journal", name="Bank", process_method="manual")
         new("account.payment", journal=journal, party=self.baker.mill, kind="payable", line=line, amount=line.credit)
         self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 0)
         baker = self.firm(BAKER)
-        run = baker.payment_run(self.folder / "run.csv", due_by=DUE)
-        self.assertEqual((run["pay_cents"], sorted(it["number"] for it in run["left_out"])), (400, ["debit-1", "ordered-2"]))
+        with self.assertRaises(gridlock.Error) as refused:
+            baker.pay([dict(counterparty=MILL, number="debit-1", amount_cents=100)], 0)
+        self.assertEqual(refused.exception.report["bills"][0]["code"], "direct_debit")
         self.assertEqual(baker.pay([dict(counterparty=MILL, number="ordered-2", amount_cents=200)], 0)["pay_cents"], 200)

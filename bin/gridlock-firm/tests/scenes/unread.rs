@@ -163,6 +163,9 @@ fn a_bill_whose_payment_is_ordered_is_not_offered_until_its_list_says_otherwise(
         a.run("send open.csv");
         assert_eq!(a.offer(), offer, "{status}");
     }
+    a.write("open.csv", &a.read("open.csv").replace("open", "payment ordered"));
+    a.run("send open.csv");
+    assert_eq!(a.run("pay --due-by 2099-01-01 --out run.csv")["pay_cents"], 500);
 }
 
 #[test]

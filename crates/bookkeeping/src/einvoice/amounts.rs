@@ -20,11 +20,12 @@ pub(super) struct Amounts {
 }
 
 impl Amounts {
-    /// `deducted` is all that is understood to come off the total: payments, withheld taxes and rounding.
+    /// `deducted` is all that is understood to come off the total: payments, withheld taxes and rounding. They are
+    /// rounded one by one, so the rest may miss by a cent.
     pub fn of(due: i64, total: Option<i128>, deducted: i128) -> Self {
         let most_cents = total.and_then(|it| it.try_into().ok()).unwrap_or(due).max(due);
         let mut amounts = Self { most_cents, unexplained: None };
-        if let Some(left) = total.map(|it| it - deducted).filter(|&it| it != i128::from(due)) {
+        if let Some(left) = total.map(|it| it - deducted).filter(|&it| (it - i128::from(due)).abs() > 1) {
             let [due, left] = [due.into(), left].map(Money::cents);
             amounts.doubt(format!("it asks for {due}, and its total less its deductions is {left}"));
         }

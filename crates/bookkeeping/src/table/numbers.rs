@@ -57,10 +57,13 @@ impl Table<'_> {
             let is_a_sum = || !is_counted[*at] && number.split_whitespace().any(is_of_sums);
             // Most have too few letters for any of these words.
             let has_a_word = words().any(|it| it.len() > 2);
+            // A spreadsheet may add up the numbers too.
+            let has_no_firm = is_of_sums(self.layout.cell(&self.body[*at], Field::Counterparty));
             if series.is_some() || (has_a_word && begins_as_a_credit(number)) {
                 record.amount_cents = -record.amount_cents;
                 notes.extend(series.flatten().map(|it| (record.line, Problem::UnclearSeries(it))));
-            } else if !(has_a_word && (is_a_sum() || BALANCES.is_in(number) || says_ended(number).is_some()))
+            } else if !has_no_firm
+                && !(has_a_word && (is_a_sum() || BALANCES.is_in(number) || says_ended(number).is_some()))
             {
                 continue;
             }
