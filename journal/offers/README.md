@@ -43,5 +43,6 @@ A debt that both firms state falsely, or pay without [`pay`](../../docs/paying.m
 - [One verdict for each bill](one-verdict.md)
 - [A proposal must add up](a-proposal-must-add-up.md)
 - [The record of payments](the-record.md)
+- [A final check before every payment file](a-final-check.md)
 
 Code and data: [`firms-model.patch`](firms-model.patch).

@@ -18,6 +18,7 @@ mod cash;
 mod commands;
 mod cooperative_status;
 mod failure;
+mod final_check;
 mod foreseen;
 mod invitations;
 mod ledger_ids;

@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use crate::bills::{bills_in, due_day, name, remedy, unsent_files};
 use crate::failure::Failure;
+use crate::final_check::{Claim, Due};
 use crate::payees::{self, Accounts, Payees, iban};
 use crate::payment_file::{self, PaymentFile, Ticket};
 use crate::reading::{Given, short};
@@ -51,6 +52,7 @@ pub struct Plan {
     bills: Vec<BillToPay>,
     form: Form,
     left_out: Vec<Value>,
+    due: Due,
 }
 
 enum Form {
@@ -107,6 +109,7 @@ impl Plan {
         ensure!(request.due_by.is_none() || made.is_some() || !sheet.knows_none(), unsent_files());
         let known = (&sheet.record, made);
 
+        let due = Due::of(session, request.due_by.map(day_of), proposals.is_empty().then_some(&import))?;
         let mut left_out = Vec::new();
         let (bills, form) = if let Some(source) = proposals.first() {
             read_proposal(session, source, &payees, &mut left_out)?
@@ -150,15 +153,16 @@ impl Plan {
             Some(run) if Ticket::of(&session.firm, &run)?.is_some() => run.ticket,
             _ => Ticket::draw(&session.firm, request.due_by)?,
         };
-        Ok(Self { paying, bills, form, left_out })
+        Ok(Self { paying, bills, form, left_out, due })
     }
 
     /// Call it once its change is saved, and all runs that had closed by then are over.
     pub fn finish(self, session: &Session, account: &Account) -> Result<Written> {
-        let Self { paying, bills, form, mut left_out } = self;
+        let Self { paying, bills, form, mut left_out, due } = self;
         let Transfers { run, bills: mut transfers, others } =
             session.firm.transfers(&paying, account)?.map_err(refusal)?;
         let amounts = transfers.iter().map(|it| it.map_or(0, |it| it.cents));
+        let mut rewritten = None;
         let (file, amounts) = match form {
             Form::Proposal(mut proposal) => {
                 left_out.extend(repeats::keep_only(&mut proposal, &others));
@@ -166,6 +170,7 @@ impl Plan {
                     HashMap::<Key, u64>::from_iter(paying.bills.iter().map(|it| it.key).zip(amounts));
                 let (file, amounts) = proposal.rewrite(|it| by_key[&as_bill(it).key()])?;
                 take_off_its_credits(&proposal, &amounts, &mut transfers);
+                rewritten = Some(proposal);
                 (file, amounts)
             }
             Form::Own { orders, accounts, payer, is_csv } => {
@@ -200,6 +205,17 @@ impl Plan {
         let in_file = amounts.iter().filter(|&&it| it > 0).count();
         left_out.extend(of_unwritten_runs(session, run)?);
         // Every payment file goes out through here.
+        let proposal = rewritten.as_ref().map(|it| (it, &others));
+        Claim {
+            file: file.as_deref(),
+            run,
+            paying: &paying,
+            proposal,
+            bills: &bills,
+            transfers: &transfers,
+            left_out: &left_out,
+        }
+        .check(session, &due)?;
         let file = file
             .zip(run)
             .map(|(text, run)| PaymentFile::begin(&session.firm, text, run, paying.ticket))

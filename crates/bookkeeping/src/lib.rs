@@ -54,6 +54,7 @@ mod xml;
 
 pub use bank::orders::{Order, Orders, Payee, plain_iban};
 pub use bank::proposal::{Proposal, ProposedBill, Purpose, Rows, Transfer};
+pub use bank::read_back::{ReadTransfer, read_back};
 pub use bank::sepa::is_plain_transfer;
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
 pub use credits::Credit;

@@ -1,5 +1,5 @@
 //! Bank statements as [evidence](Evidence). `camt` reads one file, and `purpose` an entry's text. What goes to a bank
-//! is in `proposal` and `lowering`, or `orders` and `sepa`, and `pain` checks both.
+//! is in `proposal` and `lowering`, or `orders` and `sepa`, and `pain` checks both. `read_back` is for a final check.
 //!
 //! Nothing here decides which invoice is paid. A guess, such as an equal amount, only keeps evidence from fitting.
 
@@ -9,6 +9,7 @@ pub(crate) mod orders;
 pub(crate) mod pain;
 pub(crate) mod proposal;
 mod purpose;
+pub(crate) mod read_back;
 pub(crate) mod sepa;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};

@@ -125,6 +125,11 @@ impl Firm {
         Ok(sheet.transfers(paying, &self.facts_to_pay(&sheet, paying, Some(account))?))
     }
 
+    /// The setoffs of all runs whose statements are here.
+    pub fn all_setoffs(&self) -> Result<Facts, Error> {
+        Ok(self.facts_after(RunId(0))?.0)
+    }
+
     fn facts_to_pay(
         &self,
         sheet: &Sheet,

@@ -186,6 +186,7 @@ impl Sheet {
         let lifted = BTreeSet::from_iter(marked.iter().filter(|_| which.is_by_number()).map(Trace::of));
         self.traces.retain(|it| !lifted.contains(it));
         self.wait_for_newer_files(&marked, given_ms);
+        self.record_the_reopened(keys.iter().copied(), facts.now.day);
         let is_one_number = matches!(which, Which::With { number: Some(_), .. });
         Ok(if is_one_number { keys.len().min(1) } else { keys.len() })
     }
@@ -219,6 +220,7 @@ impl Sheet {
             row.lacks_marks = row.line(key, facts).is_none_or(|it| it > 0);
         }
         self.doubt_ended_on = [facts.now.day; 2];
+        self.record_the_reopened(open_cents.iter().map(|it| it.0), facts.now.day);
         Ok(open_cents.len())
     }
 

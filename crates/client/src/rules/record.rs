@@ -32,6 +32,8 @@ pub enum Event {
     Documents(BTreeSet<(FirmTag, Vec<String>)>),
     /// Paid bills of which an earlier release has kept no more.
     Traces(Vec<Trace>),
+    /// A person has said what is open on these paid bills, or that they are not paid after all.
+    Reopened(Vec<Key>),
 }
 
 /// One payment on a bill.
@@ -103,7 +105,7 @@ impl Record {
         let restricting = other.entries.iter().filter_map(|(&id, entry)| {
             let (day, mut event) = (**entry).clone();
             match &mut event {
-                Event::Cancelled(_) => return None,
+                Event::Cancelled(_) | Event::Reopened(_) => return None,
                 Event::Paid { bills, .. } => {
                     bills.iter_mut().flat_map(|it| &mut it.account).for_each(String::clear)
                 }
@@ -146,6 +148,30 @@ impl Record {
     /// The bills of those.
     pub fn bills(&self) -> impl Iterator<Item = &PaidBill> {
         self.payments().flat_map(|(_, _, bills, _)| bills)
+    }
+
+    /// What was paid on each bill since a person last reopened it, but by this run. It is for the final check of a payment
+    /// file, and no rule goes by it. A payment from before a [gap](Self::gap) may have been reopened, and does not count.
+    pub fn paid_cents(&self, own_run: Option<u32>) -> HashMap<Key, u64> {
+        let counted = HashSet::<_>::from_iter(self.payments().filter_map(|it| Some(it.1?.number)));
+        let mut paid = HashMap::<Key, u64>::new();
+        for (day, event) in self.entries.values().map(|it| &**it) {
+            match event {
+                Event::Reopened(keys) => keys.iter().for_each(|key| _ = paid.remove(key)),
+                Event::Paid { run, bills, .. }
+                    if Some(*day) > self.gap()
+                        && run
+                            .is_none_or(|it| Some(it.number) != own_run && counted.contains(&it.number)) =>
+                {
+                    for PaidBill { key, cents, .. } in bills {
+                        let sum = paid.entry(*key).or_default();
+                        *sum = sum.saturating_add(cents.unwrap_or(0));
+                    }
+                }
+                _ => {}
+            }
+        }
+        paid
     }
 
     fn index(&self) -> &Index {
@@ -240,6 +266,17 @@ impl Sheet {
         {
             row.is_withdrawn = true;
             row.doubt(Doubt::WentThroughPay);
+        }
+    }
+
+    /// After a confirmation or an undo that has named these.
+    pub(super) fn record_the_reopened(&mut self, keys: impl IntoIterator<Item = Key>, today: Day) {
+        let is_reopened = |key: &Key| {
+            self.record.has_paid(*key) && self.rows.get(key).is_some_and(|row| row.paid.is_none())
+        };
+        let keys = Vec::from_iter(keys.into_iter().filter(is_reopened));
+        if !keys.is_empty() {
+            self.record.add(today, Event::Reopened(keys));
         }
     }
 
