@@ -46,7 +46,7 @@ A member raises the priority of an attempt's threads if the run's estimate has a
 ## What is left
 
 - It takes `CAP_SYS_NICE` or `RLIMIT_NICE`, which the unit grants. It does not help against a hypervisor, or against another control group.
-- The test's relays run in the test's own process, at the usual priority, and every trip waits for them. **So that test has hardly gained.** On two cores beside two busy loops its nights took 225 and 141 s before, and 205 and 161 s after. On one core beside two, a layer still takes 26 ms, which is too long for its limit.
+- The test's relays run in the test's own process, at the usual priority, and every trip waits for them. **So that test has hardly gained.** On two cores beside two busy loops its nights took 225 and 188 s before, and 205 and 161 s after. On one core beside two, a layer still takes 26 ms, which is too long for its limit.
 - The timetable still counts at most 3 ms of processor time a layer, so [slowness that all share](../bugs/crowded-hosts-were-taken-for-slow-servers.md) can change the committee. That cost 4% of the failed night above.
 
 **Tests.** `a_narrow_circuit_has_the_highest_priority_that_the_system_allows`, which shows something only where the system allows it, and the fault test and the scene, which are unchanged.
