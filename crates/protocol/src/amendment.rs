@@ -1,6 +1,8 @@
 //! How a charter changes: a hash chain of enactments, each certified by the servers of the charter before it.
 //! `docs/amendments.md` has the protocol, and what it assumes.
 
+use std::cmp::Ordering;
+
 use gridlock_sharing::ServerId;
 use jiff::SignedDuration;
 use serde::{Deserialize, Serialize};
@@ -46,8 +48,8 @@ pub struct Enactment {
     pub first_undecided: RunId,
     /// The view and the hash of the block at whose end it took effect.
     pub block: (u64, Digest),
-    /// If it is a *restoration*, the point from which the cooperative begins again. No log has enacted that: an
-    /// operator signs it once its server has left the old log, and its block never existed.
+    /// If it is a *restoration*, the point from which the cooperative begins again. Its block never existed. A
+    /// server signs it once the log that begins with it has a final block.
     pub restores: Since<4, RestorePoint>,
 }
 
@@ -58,6 +60,19 @@ impl Enactment {
 
 impl Signable for Enactment {
     const NAMESPACE: &'static str = "gridlock v1 enactment";
+}
+
+/// How the history of one charter stands to that of another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Succession {
+    /// They have the same enactments.
+    Same,
+    /// It has all of the other's, and more.
+    Ahead,
+    /// The other has all of its, and more.
+    Behind,
+    /// Neither follows from the other. So it is with the charters of two cooperatives.
+    Forked,
 }
 
 impl Terms {
@@ -92,7 +107,20 @@ impl Charter {
         self.enactments.last().map_or(Digest(self.id().0), |last| last.message.digest(self.id()))
     }
 
-    /// How often it has been amended.
+    /// The one comparison of charters. Signatures and corrected addresses do not count.
+    pub fn compare(&self, other: &Self) -> Succession {
+        let mut pairs = self.enactments.iter().zip(&other.enactments);
+        if self.id() != other.id() || pairs.any(|(ours, theirs)| ours.message != theirs.message) {
+            return Succession::Forked;
+        }
+        match self.enactments.len().cmp(&other.enactments.len()) {
+            Ordering::Equal => Succession::Same,
+            Ordering::Greater => Succession::Ahead,
+            Ordering::Less => Succession::Behind,
+        }
+    }
+
+    /// How often it has been amended. Two charters with the same count may differ: see [`Self::compare`].
     pub fn amendments(&self) -> u32 {
         self.enactments.len() as u32
     }

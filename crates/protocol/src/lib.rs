@@ -30,7 +30,7 @@ pub use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    amendment::{Amendment, Enactment},
+    amendment::{Amendment, Enactment, Succession},
     api::{
         Abandonment, Account, EarlyClose, Lookup, Question, Refusal, Request, Response, Session,
         SignedQuestion,
@@ -45,7 +45,7 @@ pub use self::{
     publication::{AuditSeeds, AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     refresh::{Escrow, Refresh},
-    restoration::{Gap, RestorePoint},
+    restoration::{Gap, RestorePoint, RestoreProposal},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, date_of, day_of},
     status::{Forecast, Health, Night, RunStatus, Status, Trips, WorkerHealth, WorkerStatus},
     version::{CIRCUIT, Since, VERSION, VariantSince, version_of},

@@ -36,6 +36,19 @@ impl Endorsed<RestorePoint> {
     }
 }
 
+/// What operators sign to begin a new log. Five signatures start their own servers, and convince nobody else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreProposal {
+    /// Orders rival proposals. It is about when it was made, in milliseconds since 1970.
+    pub round: u64,
+    /// The new restoration, after those of earlier proposals that were started and never certified.
+    pub restorations: Vec<Enactment>,
+}
+
+impl Signable for RestoreProposal {
+    const NAMESPACE: &'static str = "gridlock v4 restore proposal";
+}
+
 /// The run numbers that a restoration has skipped. Some may have had results, which no server gives out any more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap {
@@ -90,6 +103,29 @@ impl Charter {
             block: (view, point.digest(self.id())),
             restores: Since(Some(point)),
         }
+    }
+
+    /// With those restorations of a proposal that it lacks, as yet without certificates. It gives nothing unless they
+    /// follow from it.
+    pub fn under(&self, proposal: &RestoreProposal) -> Option<Self> {
+        let is_new = |new: &&Enactment| self.enactments.iter().all(|known| known.message != **new);
+        proposal.restorations.iter().filter(is_new).try_fold(self.clone(), |mut charter, next| {
+            let follows = *next == charter.restoration(next.restores.0?, next.open_run, next.block.0);
+            charter.enactments.push(Endorsed::new(next.clone()));
+            follows.then_some(charter)
+        })
+    }
+
+    /// Whether it has no restoration that is only [proposed](Self::under).
+    pub fn is_certified(&self) -> bool {
+        self.enactments.iter().all(|it| !it.signatures.is_empty())
+    }
+
+    /// Without the restorations that are only [proposed](Self::under).
+    pub fn certified(&self) -> Self {
+        let mut charter = self.clone();
+        charter.enactments.retain(|it| !it.signatures.is_empty());
+        charter
     }
 
     /// Those of all restorations, oldest first.

@@ -13,6 +13,7 @@ use gridlock_consensus::halt::Halted;
 use gridlock_consensus::peers::Query;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::Watched;
+use gridlock_protocol::Succession::{Ahead, Same};
 use gridlock_protocol::{Charter, CharterId, Enactment, Endorsed, ServerId, Signature, WITNESSES, encode};
 use serde::{Deserialize, Serialize};
 
@@ -44,12 +45,16 @@ pub struct Amendments {
 
 impl Amendments {
     pub(crate) fn new(core: Arc<Core>) -> Self {
-        Self { certified: Watched::new(core.charter.clone()), core, signatures: Default::default() }
+        Self {
+            certified: Watched::new(core.charter.certified().into()),
+            core,
+            signatures: Default::default(),
+        }
     }
 
     /// Waits for a certified charter that follows `known`.
     pub async fn after(&self, known: &Charter) -> Arc<Charter> {
-        self.certified.until(|it| (it.amendments() > known.amendments()).then(|| it.clone())).await
+        self.certified.until(|it| (it.compare(known) == Ahead).then(|| it.clone())).await
     }
 
     /// Answers [`Query::Amendments`].
@@ -64,7 +69,7 @@ impl Amendments {
     pub(crate) async fn keep_up(self: Arc<Self>) {
         let (core, mut strangers) = (&self.core, BTreeMap::new());
         loop {
-            let is_ahead = |enacted: &Arc<Charter>| enacted.amendments() > self.certified.read().amendments();
+            let is_ahead = |enacted: &Arc<Charter>| enacted.compare(&self.certified.read()) == Ahead;
             let is_due = core.platform.within(STALL, core.replica.charter.when(is_ahead)).await.is_some();
             if !is_due && core.log.stalled_for() < STALL {
                 continue;
@@ -74,7 +79,7 @@ impl Amendments {
             let query = &Query::Amendments { known: charter.amendments(), newest };
             let ask = async |peer| (peer, core.peers.ask::<Answer>(peer, query, PEER_TIMEOUT).await);
             let mut answers: FuturesUnordered<_> = core.peers.all().map(ask).collect();
-            while self.certified.read().amendments() == charter.amendments()
+            while self.certified.read().compare(&charter) == Same
                 && let Some((peer, answer)) = answers.next().await
             {
                 let Some(Answer { charter: theirs, enactments, signature }) = answer else { continue };
@@ -91,10 +96,11 @@ impl Amendments {
         }
     }
 
-    /// What the log has enacted after `charter`.
+    /// What the log has enacted after `charter`. A restoration is in its first state, so that waits for a final block.
     fn uncertified(&self, charter: &Charter) -> Option<Enactment> {
-        let enacted = self.core.replica.charter.read();
-        enacted.enactments().get(charter.enactments().len()).map(|next| next.message.clone())
+        let enacted = self.core.enacted();
+        let is_decided = self.core.log.height() > 0 && enacted.compare(charter) == Ahead;
+        is_decided.then(|| enacted.enactments()[charter.enactments().len()].message.clone())
     }
 
     /// Takes a peer's signature on the next enactment. With our own, four make the certificate.
@@ -115,7 +121,7 @@ impl Amendments {
     fn follow(&self, enactment: &Endorsed<Enactment>) -> bool {
         let Ok(next) = self.certified.read().follow(enactment) else { return false };
         self.certified.update(|certified| {
-            if certified.amendments() < next.amendments() {
+            if next.compare(certified) == Ahead {
                 tracing::info!(amendments = next.amendments(), "the charter has been amended");
                 *certified = Arc::new(next);
             }

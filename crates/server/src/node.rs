@@ -236,13 +236,16 @@ impl Node {
         self.supervise(self.tasks(engine)).await
     }
 
-    /// All that the server does unasked.
+    /// All that the server does unasked. Under a restoration that is only proposed, it does no more than have that
+    /// certified: it serves no firm, and closes no run.
     pub fn tasks(&self, engine: Engine) -> Tasks {
         let mut tasks = self.core.log.tasks(engine);
-        tasks.extend(self.books.tasks());
-        tasks.push(("clock", self.core.clone().keep_time().boxed()));
-        tasks.push(("sightings", self.core.clone().log_sightings().boxed()));
-        tasks.push(("fingerprints", self.core.clone().log_fingerprints().boxed()));
+        if self.core.charter.is_certified() {
+            tasks.extend(self.books.tasks());
+            tasks.push(("clock", self.core.clone().keep_time().boxed()));
+            tasks.push(("sightings", self.core.clone().log_sightings().boxed()));
+            tasks.push(("fingerprints", self.core.clone().log_fingerprints().boxed()));
+        }
         tasks.push(("amendments", self.amendments.clone().keep_up().boxed()));
         tasks
     }

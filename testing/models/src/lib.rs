@@ -13,6 +13,7 @@
 //! | `amendment` | Rival amendments and a replaced operator, at any moment of a run | 1 and 4, across a change |
 //! | `epoch` | Certificates, restarts and snapshots after a replacement, with a third liar | One charter, and one state |
 //! | `refresh` | Books, backlogs, refreshes, a replacement and an abandonment, over several nights | 1, 4 and 5, across a refresh |
+//! | `restore` | Rival proposals to restore, which operators sign, start and give up | One charter |
 //!
 //! Each model can be given a flaw, and a test shows that the search finds it.
 
@@ -24,6 +25,7 @@ mod epoch;
 mod intake;
 mod refresh;
 mod replica;
+mod restore;
 mod run;
 mod search;
 mod symmetry;

@@ -1,7 +1,7 @@
 //! Keeping the page in step with the charter: taking a fresh copy, and telling when it names another page.
 
 use anyhow::{Result, anyhow, ensure};
-use gridlock_protocol::{Charter, CharterError};
+use gridlock_protocol::{Charter, CharterError, Succession};
 use serde_json::{Value, json};
 
 use super::{App, Program};
@@ -38,7 +38,7 @@ impl App {
         let fresh = read_charter(&String::from_utf8_lossy(bytes))?;
         let own = self.session.firm.charter();
         ensure!(fresh.id() == own.id(), "this is the charter of another cooperative");
-        ensure!(fresh.amendments() >= own.amendments(), "this copy is older than the one that you have");
+        ensure!(fresh.compare(own) != Succession::Behind, "this copy is older than the one that you have");
         Ok(fresh)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gridlock_client::{Client, Host, System, Transport};
 use gridlock_net::{Link, PrivateNetworks};
-use gridlock_protocol::{Charter, ServerId};
+use gridlock_protocol::{Charter, ServerId, Succession};
 use gridlock_server::{ServerDir, Settings};
 use jiff::Timestamp;
 
@@ -32,15 +32,18 @@ pub fn client_of(charter: Charter, settings: Settings) -> Client {
     Client::on(Arc::new(Guarded(settings.private_networks)), charter)
 }
 
+/// With the amendments that running servers know.
+pub async fn amended(charter: Charter, settings: Settings) -> Charter {
+    let client = client_of(charter, settings);
+    client.follow_amendments().await;
+    client.charter().clone()
+}
+
 /// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
 /// have given it its seat, or have been only on a disk that is lost.
 pub fn learns_of_amendments(dir: &ServerDir) -> bool {
     let (Ok(charter), Ok(settings)) = (dir.charter(), dir.settings()) else { return false };
     let Ok(runtime) = tokio::runtime::Runtime::new() else { return false };
-    runtime.block_on(async {
-        let known = charter.amendments();
-        let client = client_of(charter, settings);
-        client.follow_amendments().await;
-        client.charter().amendments() > known && dir.store_charter(client.charter()).is_ok()
-    })
+    let amended = runtime.block_on(amended(charter.clone(), settings));
+    amended.compare(&charter) == Succession::Ahead && dir.store_charter(&amended).is_ok()
 }

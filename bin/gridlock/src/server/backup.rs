@@ -1,17 +1,19 @@
 //! `gridlock server backup` and `gridlock server restore`.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use gridlock_protocol::{Enactment, Endorsed, Health, QUORUM};
-use gridlock_server::{Restore, ServerDir};
+use gridlock_protocol::{Health, QUORUM};
+use gridlock_server::{Proposal, Restore, ServerDir};
 use jiff::Timestamp;
 use serde_json::json;
+use tempfile::NamedTempFile;
 
-use super::amendments::client_of;
+use super::amendments::{amended, client_of};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,7 +41,7 @@ pub struct RestoreArgs {
     /// For a new proposal: the time that five operators have to sign. No run closes until it is over.
     #[arg(long, value_name = "MINUTES", default_value_t = 360, value_parser = clap::value_parser!(u64).range(2..=Restore::MOST_MINUTES))]
     within: u64,
-    /// Set this server's data aside, give it the backup's, and sign. That cannot be taken back. Without this, the
+    /// Set this server's data aside, give it the backup's, and sign. Without this, the
     /// proposal is only shown.
     #[arg(long)]
     sign: bool,
@@ -57,7 +59,8 @@ pub fn back_up(args: &BackupArgs, json: bool) -> anyhow::Result<()> {
 
 pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
     let (dir, now_ms) = (ServerDir::new(&args.dir), || Timestamp::now().as_millisecond());
-    let restore = Restore::new(&dir, &args.from)?;
+    let (runtime, settings) = (tokio::runtime::Runtime::new()?, dir.settings()?);
+    let restore = Restore::new(&dir, &args.from, |charter| runtime.block_on(amended(charter, settings)))?;
     let mut proposal = match read_proposal(&args.proposal)? {
         Some(proposal) => proposal,
         None => {
@@ -68,20 +71,33 @@ pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
             restore.propose(now_ms(), args.within)?
         }
     };
-    let gap = proposal.message.gap().context("this proposal is not one to restore")?;
+    let gap = proposal.gap()?;
     if args.sign && restore.is_to_sign(&proposal)? {
-        check_that_the_log_has_stopped(&dir, &restore)?;
+        runtime.block_on(check_that_the_log_has_stopped(&dir, &restore))?;
+        // Signing sets the data aside, so a folder that cannot be written to must show before that.
+        let cannot_write = || format!("cannot write {}", args.proposal.display());
+        let folder = args.proposal.parent().unwrap_or(&args.proposal);
+        let mut draft = NamedTempFile::new_in(Path::new(".").join(folder)).with_context(cannot_write)?;
         restore.sign(&mut proposal, now_ms)?;
-        fs::write(&args.proposal, serde_json::to_vec_pretty(&proposal)?)
-            .with_context(|| format!("cannot write {}", args.proposal.display()))?;
+        let write = || {
+            serde_json::to_writer_pretty(&mut draft, &proposal)?;
+            draft.as_file().set_permissions(Permissions::from_mode(0o644))?;
+            draft.as_file().sync_all()?;
+            anyhow::Ok(draft.persist(&args.proposal)?)
+        };
+        write().with_context(cannot_write)?;
     }
     let (missing, deadline) = (restore.missing_signatures(&proposal)?, gap.before.minute());
     let next_step = if missing == 0 {
+        if restore.is_to_start(&proposal)? {
+            runtime.block_on(check_that_the_log_has_stopped(&dir, &restore))?;
+        }
         restore.finish(&proposal)?;
-        "Five have signed. Give all operators this proposal, and start the server.".into()
+        "Five have signed. Give all operators this proposal, and start the server. The restore takes effect once five \
+         of the signers run.".into()
     } else if restore.is_to_sign(&proposal)? {
         "Nothing was changed. To sign, add --sign: this server then leaves the old log, and its seeds are erased once \
-         it has caught up with the new one. A signature cannot be taken back."
+         it has caught up with the new one. Once five have signed, that cannot be taken back."
             .into()
     } else {
         format!("This server is ready. {missing} more must sign: pass the proposal on.")
@@ -100,18 +116,16 @@ pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn read_proposal(path: &Path) -> anyhow::Result<Option<Endorsed<Enactment>>> {
+fn read_proposal(path: &Path) -> anyhow::Result<Option<Proposal>> {
     let read = || match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
         bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
     };
-    read().with_context(|| path.display().to_string())
+    read().with_context(|| format!("{} is no proposal that this release has made", path.display()))
 }
 
-fn check_that_the_log_has_stopped(dir: &ServerDir, restore: &Restore) -> anyhow::Result<()> {
-    let settings = dir.settings()?;
-    let statuses = tokio::runtime::Runtime::new()?
-        .block_on(async { client_of(restore.charter().clone(), settings).statuses(STATUS_TIMEOUT).await });
+async fn check_that_the_log_has_stopped(dir: &ServerDir, restore: &Restore) -> anyhow::Result<()> {
+    let statuses = client_of(restore.charter().clone(), dir.settings()?).statuses(STATUS_TIMEOUT).await;
     let health = statuses.into_iter().filter_map(|(_, status)| Some(status.ok()?.health));
     ensure!(
         health.filter(|health| matches!(health, Health::Serving | Health::Copying)).count() < QUORUM,

@@ -45,10 +45,14 @@ fn seeds_in(folder: &Path, seeds: &HashSet<Bytes>) -> usize {
 }
 
 fn until_all_seven(workdir: &Workdir, holds: impl Fn(&Value) -> bool) {
+    until_status(workdir, |servers| servers.iter().all(|it| holds(&it["status"])));
+}
+
+fn until_status(workdir: &Workdir, holds: impl Fn(&[Value]) -> bool) {
     let began = Instant::now();
     loop {
         let status = workdir.run(&format!("status {CHARTER}")).unwrap_or_default();
-        if status["servers"].as_array().is_some_and(|all| all.iter().all(|it| holds(&it["status"]))) {
+        if status["servers"].as_array().is_some_and(|all| holds(all)) {
             return;
         }
         assert!(began.elapsed() < PATIENCE, "{status}");
@@ -177,4 +181,53 @@ fn the_guides_drill_brings_a_cooperative_back_without_a_seed() {
     workdir.run("firm verify-notice --dir A notice.txt").unwrap();
     workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
     assert_eq!(workdir.to_book("new"), [1000, 2000]);
+}
+
+/// Server 6 stands for two liars, who finish and start a proposal that the others have left.
+#[test]
+fn a_proposal_that_was_given_up_or_replaced_is_dead() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, workdir) = (dir.path(), Workdir(dir.path()));
+    let cluster = workdir.found(Limits::default(), &["A"]);
+    let restore = |server: u8, file: &str, words: &str| {
+        workdir.run(&format!("server restore --dir coop/server-{server} --proposal {file}.json{words}"))
+    };
+    let sign = |server, file| restore(server, file, " --from damaged --from backup --sign");
+    let start =
+        |servers: &[usize]| servers.iter().for_each(|it| cluster.start(ServerId::ALL[it - 1]).unwrap());
+    let until = |server: usize, holds: &dyn Fn(&Value) -> bool| {
+        until_status(&workdir, |servers| holds(&servers[server - 1]["status"]));
+    };
+    workdir.send("A", "payable,b,1,100.00", " --booked-through 0").unwrap();
+    workdir.clear("A", 1);
+    until_all_seven(&workdir, |it| it["published"] == 1 && it["health"] == "Serving");
+    for folder in ["damaged", "backup"] {
+        workdir.run(&format!("server backup --dir coop/server-1 --to {folder}")).unwrap();
+    }
+    fs::write(files_under(&dir.join("damaged/books")).pop().unwrap(), "").unwrap();
+    ServerId::ALL.into_iter().for_each(|server| lose_disk(&cluster, server));
+
+    [1, 2, 3, 4].into_iter().for_each(|server| _ = sign(server, "first").unwrap());
+    let mut unsigned = crate::json(&fs::read_to_string(dir.join("first.json")).unwrap());
+    unsigned["signatures"] = json!([]);
+    fs::write(dir.join("unsigned.json"), unsigned.to_string()).unwrap();
+    workdir.run("server recover --dir coop/server-4").unwrap();
+    assert!(sign(4, "unsigned").unwrap_err().contains("has given that proposal up"));
+    assert_eq!(sign(6, "first").unwrap()["signatures_missing"], 0);
+    start(&[6]);
+    until(6, &|it| it["health"].to_string().contains("waits for five signers"));
+    workdir.run("charter update --charter coop/charter.toml").ok();
+    assert!(!fs::read_to_string(dir.join("coop/charter.toml")).unwrap().contains("[history]"));
+
+    // One signer of the second never starts, so a sixth signs. The one that has started the first cannot.
+    let first_run = restore(1, "second", " --from backup --within 60 --sign").unwrap()["first_run"].take();
+    [2, 3, 4, 5].into_iter().for_each(|server| _ = sign(server, "second").unwrap());
+    cluster.kill(&ServerId::ALL[5..6]);
+    assert!(sign(6, "second").unwrap_err().contains("has started under another restore"));
+    sign(7, "second").unwrap();
+    [1, 2, 3, 4].into_iter().for_each(|server| _ = restore(server, "second", "").unwrap());
+    start(&[6, 1, 2, 3, 4, 7]);
+    until(6, &|it| it["open_run"] == first_run && it["health"] == "Serving");
+    let events = workdir.watch("A", "");
+    assert!(events.iter().any(|it| it["restoration"]["first_run"] == first_run), "{events:?}");
 }

@@ -1,6 +1,6 @@
 //! The firm's copy of the charter, which follows the amendments while it is recent enough to be trusted.
 
-use gridlock_protocol::{Amendment, Charter, Invalid};
+use gridlock_protocol::{Amendment, Charter, Invalid, Succession};
 use jiff::Timestamp;
 
 use super::Firm;
@@ -21,7 +21,7 @@ impl Firm {
         if fresh.id() != self.charter().id() {
             return Err(Invalid::Mismatch.into());
         }
-        if fresh.amendments() < self.charter().amendments() {
+        if fresh.compare(self.charter()) == Succession::Behind {
             return Err(Error::OlderCharter);
         }
         let confirmed_at_s = confirmed_at_s(fresh, self.client.now())?;
@@ -50,7 +50,7 @@ impl Firm {
     /// Before anything is stored that verifies only under the amendments that the client has learnt.
     pub(super) fn store_charter(&self) -> Result<(), Error> {
         let charter = self.charter();
-        if charter.amendments() > 0 && charter.amendments() > self.directory.charter()?.amendments() {
+        if charter.amendments() > 0 && charter.compare(&self.directory.charter()?) == Succession::Ahead {
             self.directory.write_charter(charter)?;
         }
         Ok(())

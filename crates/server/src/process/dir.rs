@@ -5,6 +5,7 @@
 //! operator.toml   its public entry, from which the charter is assembled
 //! charter.toml    the cooperative's charter
 //! server.toml     this operator's own settings, if any
+//! pledge          the restore that this operator has last signed or started, if any; it outlives a lost disk too
 //! pid             the process id, locked while the server runs
 //! backup.sock     where the running server hands books to `server backup`
 //! data/           all that it stores, and can fetch again from its peers
@@ -16,13 +17,18 @@ use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use gridlock_custody::RunSeedStore;
-use gridlock_protocol::{Charter, CharterError, CharterId, Digest, Operator, SecretKey};
+use gridlock_protocol::{
+    Charter, CharterError, CharterId, Digest, Operator, SecretKey, Succession, decode, encode,
+};
+use gridlock_rules::pledge::Pledge;
 
+use super::files::replace;
 use super::{ServerError, Settings, format};
 use crate::store::{BySize, FjallStore, StoreError};
 use gridlock_consensus::log;
 use gridlock_rules::state::SMALL_BOOK_BYTES;
 
+const PLEDGE: &str = "pledge";
 /// The store of large books, inside that of the others.
 const LARGE_BOOKS: &str = "large";
 /// The least that the log grows between two snapshots.
@@ -142,6 +148,12 @@ impl ServerDir {
     pub(super) fn set_all_aside(&self) -> Result<(), ServerError> {
         self.make_data_dir()?;
         self.check_format_of_the_folder()?;
+        if let Ok(mut pledge) = self.pledge()
+            && pledge != Pledge::default()
+        {
+            pledge.give_up();
+            self.store_pledge(&pledge)?;
+        }
         [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId, Data::Point]
             .into_iter()
             .try_for_each(|part| self.set_aside(part))?;
@@ -182,8 +194,7 @@ impl ServerDir {
     /// damaged is learnt again from the peers.
     pub fn charter(&self) -> Result<Charter, ServerError> {
         let given = self.given_charter()?;
-        let is_later =
-            |stored: &Charter| stored.id() == given.id() && stored.amendments() > given.amendments();
+        let is_later = |stored: &Charter| stored.compare(&given) == Succession::Ahead;
         Ok(self.stored_charter()?.filter(is_later).unwrap_or(given))
     }
 
@@ -210,14 +221,28 @@ impl ServerDir {
     /// Syncs an amended charter, for the next start.
     pub fn store_charter(&self, charter: &Charter) -> Result<(), ServerError> {
         let path = self.data(Data::Charter);
-        let partial = path.with_extension("partial");
-        let store = || {
-            fs::write(&partial, with_checksum(&charter.to_toml()))?;
-            File::open(&partial)?.sync_all()?;
-            fs::rename(&partial, &path)?;
-            File::open(self.data_path())?.sync_all()
+        replace(&path, |file| file.write_all(with_checksum(&charter.to_toml()).as_bytes())).map_err(at(&path))
+    }
+
+    /// It is empty until the operator signs a restore.
+    pub(super) fn pledge(&self) -> Result<Pledge, ServerError> {
+        let path = self.0.join(PLEDGE);
+        let intact = |bytes: Vec<u8>| {
+            let (pledge, checksum): (Pledge, Digest) = decode(&bytes).ok()?;
+            (checksum == Digest::of(PLEDGE, &pledge)).then_some(pledge)
         };
-        store().map_err(at(&path))
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Pledge::default()),
+            bytes => bytes
+                .and_then(|bytes| intact(bytes).ok_or(io::ErrorKind::InvalidData.into()))
+                .map_err(at(&path)),
+        }
+    }
+
+    /// The caller holds the lock.
+    pub(super) fn store_pledge(&self, pledge: &Pledge) -> Result<(), ServerError> {
+        let (path, bytes) = (self.0.join(PLEDGE), encode(&(pledge, Digest::of(PLEDGE, pledge))));
+        replace(&path, |file| file.write_all(&bytes)).map_err(at(&path))
     }
 
     /// The settings, or the defaults if there is no such file.

@@ -52,6 +52,11 @@ pub enum ServerError {
          the operators have given it up, use `gridlock server recover`"
     )]
     AwaitsRestoration,
+    /// The data is that of a restoration which can never be certified.
+    #[error(
+        "the restore that this server has signed was given up or replaced, so it catches up with the others"
+    )]
+    VoidRestoration,
     /// The charter was edited, or swapped for another.
     #[error(
         "{} has the id {found}, but this server's data belongs to the charter {expected}; put that one back. \

@@ -4,6 +4,7 @@ mod backup;
 mod bad_sector;
 mod dir;
 mod error;
+mod files;
 mod forgetting;
 mod format;
 mod links;
@@ -24,13 +25,13 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use gridlock_net::ListenerLimits;
 use gridlock_protocol::{
-    Charter, Enactment, Operator, QUORUM, Refusal, Request, Response, SecretKey, ServerId,
+    Charter, Enactment, Operator, QUORUM, Refusal, Request, Response, SecretKey, ServerId, Succession,
 };
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
-pub use self::backup::{BackupError, Restore};
+pub use self::backup::{BackupError, Proposal, Restore};
 pub use self::dir::ServerDir;
 use self::dir::{Data, SNAPSHOT_EVERY_BYTES};
 pub use self::error::ServerError;
@@ -68,7 +69,9 @@ pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
 
 /// The same, with `middleware` around its edges.
 pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infallible, ServerError> {
-    let (key, charter, settings) = (dir.key()?, Arc::new(dir.charter()?), dir.settings()?);
+    let (key, settings) = (dir.key()?, dir.settings()?);
+    // Without its pledge a server only waits for a certificate.
+    let charter = Arc::new(dir.pledge().unwrap_or_default().charter(&dir.charter()?));
     let me =
         charter.server_with(&key.public()).ok_or_else(|| ServerError::NotInCharter(dir.charter_path()))?;
     if let Some(version) = charter.unknown_version() {
@@ -161,6 +164,10 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     .unwrap_or_else(|panic| Err(ServerError::Runtime(panic)));
     for_firms.shutdown_background();
     let (part, error) = match stopped {
+        Err(void @ ServerError::VoidRestoration) => {
+            tracing::warn!("{void}");
+            return dir.set_all_aside().and(Err(ServerError::MustRestart));
+        }
         Err(ServerError::Halted(Halted::DamagedBooks(error))) => (Data::Books, error),
         Err(ServerError::Halted(Halted::Store(error @ StoreError::Damaged(_)))) => (Data::Log, error),
         Err(
@@ -181,12 +188,18 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     Err(ServerError::MustRestart)
 }
 
-/// A server that has signed a restoration has an empty record of votes, which it must not use in the old log.
+/// A server that has signed a restoration has an empty record of votes, which it must use in no other log.
 fn check_restorations(Node { core, .. }: &Node) -> Result<(), ServerError> {
     let enacted = core.enacted();
-    let is_certified = |it: &Enactment| core.charter.enactments().iter().any(|known| known.message == *it);
+    let is_known = |it: &Enactment| core.charter.enactments().iter().any(|known| known.message == *it);
     let mut restorations = enacted.enactments().iter().map(|it| &it.message).filter(|it| it.gap().is_some());
-    restorations.all(is_certified).then_some(()).ok_or(ServerError::AwaitsRestoration)
+    if restorations.all(is_known) {
+        Ok(())
+    } else if enacted.compare(&core.charter.certified()) == Succession::Forked {
+        Err(ServerError::VoidRestoration)
+    } else {
+        Err(ServerError::AwaitsRestoration)
+    }
 }
 
 /// Has a log that has gone bad rebuilt while the others are sound. Three that were found at one restart would stop it.
@@ -214,20 +227,24 @@ async fn erase_set_aside(dir: ServerDir, books: &Books) {
     tokio::task::spawn_blocking(move || dir.erase_set_aside());
 }
 
-/// Stores each amended charter. Every connection, listener and vote is bound to the seats, so when those change
+/// Stores each amended charter. Every connection, listener and vote is bound to the seats, so when those change, or a proposed restoration is decided,
 /// the process starts afresh, as it would after a crash.
 async fn follow_amendments(
     dir: &ServerDir,
     settings: &Settings,
     node: &Node,
 ) -> Result<Infallible, ServerError> {
-    let mut charter = node.core.charter.clone();
-    while charter.has_the_seats_of(&node.core.charter) {
+    let running = &node.core.charter;
+    let mut charter = Arc::new(running.certified());
+    loop {
         if settings.lacks_a_proxy(&charter) {
             tracing::error!("{}", ServerError::NoProxy);
         }
         charter = node.amendments.after(&charter).await;
         dir.store_charter(&charter)?;
+        if !running.is_certified() || !charter.has_the_seats_of(running) {
+            break;
+        }
     }
     tracing::info!("starting again, since keys or addresses were amended, or the cooperative restored");
     tokio::time::sleep(RESTART_GRACE).await;

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use gridlock_protocol::{decode, encode};
 use gridlock_rules::state::BookKey;
 
-use super::folder::{named, read_record, write_record};
+use super::folder::{read_record, write_record};
 use crate::books::{Books, Record};
 use crate::process::dir::ServerDir;
 use crate::process::error::ServerError;
+use crate::process::files::named;
 use crate::store::{BySize, FjallStore, Store};
 
 /// Answers one backup at a time, on a thread of its own. The caller must have claimed the folder.

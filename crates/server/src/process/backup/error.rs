@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use gridlock_protocol::RunId;
+use gridlock_rules::pledge::Bound;
 
 use crate::process::error::ServerError;
 
@@ -42,6 +43,11 @@ pub enum BackupError {
     /// The proposal is not what this operator would have made.
     #[error("the proposal was altered, or is for another state of the charter: compare your charters")]
     OtherProposal,
+    /// What this operator has signed or started rules the proposal out.
+    #[error(
+        "nothing was changed: {0}. If the cooperative is still to be restored, make a new proposal on this server"
+    )]
+    Bound(#[from] Bound),
     /// The proposal's first run is not in the near future.
     #[error(
         "this proposal can be signed only in the two days before {}: check this machine's clock, or make a new one",

@@ -19,6 +19,7 @@ use gridlock_protocol::{Charter, Digest, Endorsed, Limits, RestorePoint, decode,
 use gridlock_rules::state::{BookKey, State};
 
 use crate::books::is_contents_of;
+use crate::process::files::{named, replace};
 
 pub(super) const BLOBS: &str = "blobs";
 pub(super) const BOOKS: &str = "books";
@@ -162,26 +163,6 @@ pub(super) fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
     }
 }
 
-/// A crash leaves the old file or the new one. Folders that it makes are for their owner alone.
-pub(super) fn replace(
-    path: &Path,
-    write: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
-) -> io::Result<()> {
-    let (folder, draft) = (path.parent().unwrap_or(path), path.with_extension("partial"));
-    let create = || {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        File::create(&draft).map(BufWriter::new)
-    };
-    let mut file = named(path, create())?;
-    let finish = |file: BufWriter<File>| {
-        file.into_inner()?.sync_all()?;
-        fs::rename(&draft, path)?;
-        let mut folders = folder.ancestors().take(2).filter(|folder| folder.is_dir());
-        folders.try_for_each(|folder| File::open(folder).map_or(Ok(()), |folder| folder.sync_all()))
-    };
-    write(&mut file).and_then(|()| named(path, finish(file))).inspect_err(|_| _ = fs::remove_file(&draft))
-}
-
 pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     let mut source = named(from, File::open(from))?;
     replace(to, |file| named(to, io::copy(&mut source, file).map(drop)))
@@ -203,9 +184,4 @@ pub(super) fn read_record(from: &mut impl Read) -> io::Result<Vec<u8>> {
 
 fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "it is damaged")
-}
-
-/// Adds the path to a failure.
-pub(super) fn named<T>(path: &Path, outcome: io::Result<T>) -> io::Result<T> {
-    outcome.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
 }

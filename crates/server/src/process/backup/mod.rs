@@ -12,4 +12,4 @@ mod take;
 pub(super) use self::books::serve_books;
 pub use self::error::BackupError;
 pub(super) use self::point::keep_points;
-pub use self::restore::Restore;
+pub use self::restore::{Proposal, Restore};

@@ -9,9 +9,10 @@ use gridlock_protocol::{
     Digest, Endorsed, Invalid, QUORUM, RestorePoint, RunId, ServerId, Signature, VariantSince,
 };
 
-use super::folder::{BLOBS, Folder, replace};
+use super::folder::{BLOBS, Folder};
 use crate::node::Node;
 use crate::process::dir::{Data, ServerDir};
+use crate::process::files::replace;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause between two rounds of questions doubles from the one to the other.

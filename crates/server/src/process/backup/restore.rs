@@ -1,14 +1,19 @@
-//! `gridlock server restore`. An operator's signature on a restoration says that its server has left every earlier log,
-//! holds all files, and knows of no later point.
+//! `gridlock server restore`. An operator's signature on a proposal says that its server has left every earlier log, holds
+//! all files, and knows of no later point. [`Pledge`] has the rules by which rival proposals are signed and started.
 
+use std::cmp::Reverse;
 use std::io;
 use std::path::PathBuf;
 
 use futures::executor::block_on;
 use gridlock_consensus::log;
-use gridlock_protocol::{Charter, Digest, Enactment, Endorsed, Invalid, QUORUM, RestorePoint, RunId, encode};
+use gridlock_protocol::{
+    Charter, Digest, Endorsed, Gap, Invalid, QUORUM, RestorePoint, RestoreProposal, RunId, Succession, encode,
+};
+use gridlock_rules::pledge::Pledge;
 use gridlock_rules::state::State;
 use gridlock_runner::blobs_of_results;
+use serde::{Deserialize, Serialize};
 
 use super::error::BackupError;
 use super::folder::{Folder, Pack};
@@ -21,6 +26,22 @@ use crate::store::{Batch, FjallStore, Store};
 /// Books are synced once so many bytes wait.
 const BATCH_BYTES: usize = 32 << 20;
 
+/// The file that goes from operator to operator.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proposal {
+    #[serde(flatten)]
+    signed: Endorsed<RestoreProposal>,
+    /// An earlier one with five signatures, which a server has started and which has no certificate.
+    base: Option<Endorsed<RestoreProposal>>,
+}
+
+impl Proposal {
+    /// What it skips.
+    pub fn gap(&self) -> Result<Gap, BackupError> {
+        self.signed.message.restorations.last().and_then(|it| it.gap()).ok_or(BackupError::OtherProposal)
+    }
+}
+
 /// One operator's part in bringing a cooperative back.
 pub struct Restore {
     dir: ServerDir,
@@ -32,129 +53,184 @@ impl Restore {
     /// No run closes until the time for signing is over, so that is never longer than this.
     pub const MOST_MINUTES: u64 = 48 * 60;
 
-    /// For the server in `dir`, with the `backups` at hand. It changes nothing.
-    pub fn new(dir: &ServerDir, backups: &[PathBuf]) -> Result<Self, BackupError> {
+    /// For the server in `dir`, with the `backups` at hand. It changes nothing. `follow` is given the server's charter with
+    /// the amendments that any backup has, and adds those that running servers know.
+    pub fn new(
+        dir: &ServerDir,
+        backups: &[PathBuf],
+        follow: impl FnOnce(Charter) -> Charter,
+    ) -> Result<Self, BackupError> {
         let (mut charter, backups) = (dir.charter()?, Vec::from_iter(backups.iter().cloned().map(Folder)));
-        for backup in &backups {
-            let theirs = backup.charter()?;
-            for enactment in theirs.enactments().iter().skip(charter.enactments().len()) {
-                charter = charter.follow(enactment).map_err(|_| BackupError::Unusable(backup.0.clone()))?;
+        for theirs in backups.iter().filter_map(|backup| backup.charter().ok()) {
+            if theirs.compare(&charter) == Succession::Ahead {
+                let mut later = theirs.enactments().iter().skip(charter.enactments().len());
+                charter = later.try_fold(charter.clone(), |it, next| it.follow(next)).unwrap_or(charter);
             }
         }
-        Ok(Self { dir: dir.clone(), charter, backups })
+        Ok(Self { dir: dir.clone(), charter: follow(charter), backups })
     }
 
-    /// The server's own, with the amendments that any backup has.
+    /// The newest that has all certificates.
     pub fn charter(&self) -> &Charter {
         &self.charter
     }
 
     /// A proposal to go on from the newest backup, which can be signed for so many `minutes`.
-    pub fn propose(&self, now_ms: i64, minutes: u64) -> Result<Endorsed<Enactment>, BackupError> {
-        let (_, point) = self.newest()?.ok_or(BackupError::NoPoint)?;
-        let first_run = RunId(RunId::of_minute(now_ms).0 + minutes).max(self.least_first_run(point));
-        Ok(Endorsed::new(log::restoration(&self.charter, point, first_run)))
+    pub fn propose(&self, now_ms: i64, minutes: u64) -> Result<Proposal, BackupError> {
+        let pledge = self.dir.pledge()?;
+        let charter = pledge.charter(&self.charter);
+        let point = self.points(&charter)?.first().ok_or(BackupError::NoPoint)?.1;
+        let first_run = RunId(RunId::of_minute(now_ms).0 + minutes).max(least_first_run(&charter, point));
+        let open = charter.enactments().iter().skip(self.charter.enactments().len());
+        let restorations =
+            open.map(|it| it.message.clone()).chain([log::restoration(&charter, point, first_run)]);
+        let round = pledge.next_round().max(now_ms.unsigned_abs());
+        let signed = Endorsed::new(RestoreProposal { round, restorations: restorations.collect() });
+        Ok(Proposal { signed, base: pledge.lock(&self.charter).cloned() })
     }
 
     /// How many signatures the proposal lacks.
-    pub fn missing_signatures(&self, proposal: &Endorsed<Enactment>) -> Result<usize, BackupError> {
-        match proposal.verify(&self.charter, QUORUM) {
-            _ if self.is_in_force(proposal) => Ok(0),
+    pub fn missing_signatures(&self, proposal: &Proposal) -> Result<usize, BackupError> {
+        match proposal.signed.verify(&self.charter, QUORUM) {
+            _ if self.is_in_force(proposal)? => Ok(0),
             Ok(_) => Ok(0),
             Err(Invalid::TooFewSignatures { got, needed }) => Ok(needed - got),
             Err(_) => Err(BackupError::OtherProposal),
         }
     }
 
-    /// Whether the proposal still waits for this operator.
-    pub fn is_to_sign(&self, proposal: &Endorsed<Enactment>) -> Result<bool, BackupError> {
+    /// Whether the restored log has certified it.
+    fn is_in_force(&self, proposal: &Proposal) -> Result<bool, BackupError> {
+        Ok(self.charter.under(&proposal.signed.message).ok_or(BackupError::OtherProposal)?.is_certified())
+    }
+
+    /// Whether this operator's signature is of use. A sixth one is, since five of the signers must start.
+    pub fn is_to_sign(&self, proposal: &Proposal) -> Result<bool, BackupError> {
         let me = self.charter.server_with(&self.dir.key()?.public());
-        Ok(self.missing_signatures(proposal)? > 0 && proposal.signatures.iter().all(|it| Some(it.0) != me))
+        Ok(!self.is_in_force(proposal)? && proposal.signed.signatures.iter().all(|it| Some(it.0) != me))
+    }
+
+    /// Whether [`Self::finish`] would bind the server to it.
+    pub fn is_to_start(&self, proposal: &Proposal) -> Result<bool, BackupError> {
+        let (pledge, message) = (self.dir.pledge()?, &proposal.signed.message);
+        let has_started = pledge.lock(&self.charter).is_some_and(|it| it.message == *message);
+        Ok(pledge.holds(message) && !has_started && !self.is_in_force(proposal)?)
     }
 
     /// Sets the server's data aside, gives it the first state and all files, and then signs. Nothing is changed unless
-    /// the proposal and the whole backup are in order. `now_ms` reads the clock.
-    pub fn sign(
-        &self,
-        proposal: &mut Endorsed<Enactment>,
-        now_ms: impl Fn() -> i64,
-    ) -> Result<(), BackupError> {
+    /// the proposal and a whole backup are in order. `now_ms` reads the clock.
+    pub fn sign(&self, proposal: &mut Proposal, now_ms: impl Fn() -> i64) -> Result<(), BackupError> {
         let (key, _lock) = (self.dir.key()?, self.dir.lock()?);
-        let first_run = proposal.message.open_run;
-        let check_the_clock = || {
-            let ahead = first_run.0.saturating_sub(RunId::of_minute(now_ms()).0);
-            (1..=Self::MOST_MINUTES + 1).contains(&ahead).then_some(()).ok_or(BackupError::NotNow(first_run))
-        };
-        check_the_clock()?;
-        let (backup, point) = self.backup_for(&proposal.message)?;
-        let mut signed = proposal.clone();
+        let mut signed = proposal.signed.clone();
         signed
             .endorse(&self.charter, &key)
             .map_err(|_| ServerError::NotInCharter(self.dir.charter_path()))?;
-
-        let enacted = self.charter.enactments().iter().chain([&*proposal]).map(|it| it.message.clone());
-        let restored = self.charter.as_enacted(&Vec::from_iter(enacted));
-        let state = backup.state(&point)?.restored(&restored).ok_or(BackupError::OtherProposal)?;
-        let (blobs, packs) =
-            (blobs_of_results(state.runs(), |it| backup.read_blob(it))?, Pack::all_of(&state));
-        blobs.iter().try_for_each(|&blob| backup.check_blob(blob))?;
-        packs.iter().try_for_each(|pack| backup.check_pack(pack))?;
-
-        self.dir.set_all_aside()?;
-        self.install_files(backup, &blobs, &packs)?;
-        let runs = self.dir.data(Data::Runs);
-        for [on_server, in_backup] in roots::folders(&self.charter, key.public(), &runs, backup) {
-            roots::mirror(&in_backup, &on_server, point.run)?;
+        let mut pledge = self.dir.pledge()?;
+        if !pledge.holds(&signed.message) || self.dir.check_data().is_err() {
+            self.install(proposal, &pledge, now_ms)?;
+            pledge.sign(&signed.message);
+            self.dir.store_pledge(&pledge)?;
         }
-        self.dir.store_charter(&self.charter)?;
-        self.install_log(&restored, &state, check_the_clock)?;
-        *proposal = signed;
+        proposal.signed = signed;
         Ok(())
     }
 
-    /// Has the server start under a proposal that five have signed. One that has not signed then catches up from those.
-    pub fn finish(&self, proposal: &Endorsed<Enactment>) -> Result<(), BackupError> {
-        let charter = match self.is_in_force(proposal) {
-            true => self.charter.clone(),
-            false => self.charter.follow(proposal).map_err(|_| BackupError::OtherProposal)?,
+    /// Prepares the server for a proposal that five have signed. If it is one of them, it starts the new log. Any other
+    /// waits for the certificate, and then catches up.
+    pub fn finish(&self, proposal: &Proposal) -> Result<(), BackupError> {
+        if self.dir.check_data().is_err()
+            || self.dir.pledge()?.is_replaced_by(&self.charter, &proposal.signed.message)
+        {
+            self.dir.recover()?;
+        } else if self.is_to_start(proposal)? {
+            let _lock = self.dir.lock()?;
+            let mut pledge = self.dir.pledge()?;
+            pledge.start(&proposal.signed);
+            self.dir.store_pledge(&pledge)?;
+        }
+        Ok(self.dir.store_charter(&self.charter)?)
+    }
+
+    fn install(
+        &self,
+        proposal: &Proposal,
+        pledge: &Pledge,
+        now_ms: impl Fn() -> i64,
+    ) -> Result<(), BackupError> {
+        let (message, first_run) = (&proposal.signed.message, proposal.gap()?.before);
+        let check_the_clock = || {
+            let ahead = |minute: RunId| minute.0.saturating_sub(RunId::of_minute(now_ms()).0);
+            let made = RunId::of_minute(message.round.try_into().unwrap_or(i64::MAX));
+            let is_now = ahead(first_run) > 0 && ahead(first_run.max(made)) <= Self::MOST_MINUTES + 1;
+            is_now.then_some(()).ok_or(BackupError::NotNow(first_run))
         };
-        self.dir.check_data().or_else(|_| self.dir.recover())?;
-        Ok(self.dir.store_charter(&charter)?)
-    }
+        check_the_clock()?;
+        let base = proposal.base.as_ref().map(|base| base.verify(&self.charter, QUORUM));
+        let base = base.transpose().map_err(|_| BackupError::OtherProposal)?;
+        pledge.check(&self.charter, message.round, base.map(|base| base.round))?;
+        let under = |proposal| self.charter.under(proposal).ok_or(BackupError::OtherProposal);
+        let (before, restored) = (base.map_or(Ok(self.charter.clone()), under)?, under(message)?);
+        let (point, backups) = self.backups_for(&before, &restored)?;
 
-    fn is_in_force(&self, proposal: &Endorsed<Enactment>) -> bool {
-        self.charter.enactments().iter().any(|it| it.message == proposal.message)
-    }
-
-    /// Firms may know the numbers of an earlier restoration, even if that had no run.
-    fn least_first_run(&self, point: RestorePoint) -> RunId {
-        self.charter.gaps().map(|gap| gap.before).fold(point.run.next(), RunId::max).next()
-    }
-
-    fn newest(&self) -> Result<Option<(&Folder, RestorePoint)>, BackupError> {
-        let checked = |backup| {
-            let point = Folder::point(backup)?.check(&self.charter).copied();
-            Ok((backup, point.map_err(|_| BackupError::Unusable(backup.0.clone()))?))
+        let check = |backup: &'_ Folder| {
+            let state = backup.state(&point)?.restored(&restored).ok_or(BackupError::OtherProposal)?;
+            let (blobs, packs) =
+                (blobs_of_results(state.runs(), |it| backup.read_blob(it))?, Pack::all_of(&state));
+            blobs.iter().try_for_each(|&blob| backup.check_blob(blob))?;
+            packs.iter().try_for_each(|pack| backup.check_pack(pack))?;
+            Ok::<_, BackupError>((backup.clone(), state, blobs, packs))
         };
-        let points = self.backups.iter().rev().map(checked).collect::<Result<Vec<_>, BackupError>>()?;
-        Ok(points.into_iter().max_by_key(|(_, point)| point.run))
+        let lacking = Err(BackupError::LacksBackup(point.run));
+        let (backup, state, blobs, packs) =
+            backups.iter().fold(lacking, |intact, backup| intact.or_else(|_| check(backup)))?;
+
+        self.dir.set_all_aside()?;
+        self.install_files(&backup, &blobs, &packs)?;
+        let runs = self.dir.data(Data::Runs);
+        for [on_server, in_backup] in roots::folders(&self.charter, self.dir.key()?.public(), &runs, &backup)
+        {
+            roots::mirror(&in_backup, &on_server, point.run)?;
+        }
+        self.dir.store_charter(&self.charter)?;
+        self.install_log(&restored, &state, check_the_clock)
     }
 
-    /// Fails unless the proposal is just what this operator would have made, but for the time.
-    fn backup_for(&self, proposal: &Enactment) -> Result<(&Folder, RestorePoint), BackupError> {
+    /// Those of the backups, newest first. One that cannot be read is passed over, unless there is no other.
+    fn points(&self, charter: &Charter) -> Result<Vec<(&Folder, RestorePoint)>, BackupError> {
+        let (mut points, mut failure) = (Vec::new(), None);
+        for backup in &self.backups {
+            match backup.point().map(|point| point.check(charter).copied()) {
+                Ok(Ok(point)) => points.push((backup, point)),
+                Ok(Err(_)) => failure = Some(BackupError::Unusable(backup.0.clone())),
+                Err(error) if !backup.0.is_dir() => return Err(error.into()),
+                Err(error) => failure = Some(error.into()),
+            }
+        }
+        points.sort_by_key(|(_, point)| Reverse(point.run));
+        failure.filter(|_| points.is_empty()).map_or(Ok(points), Err)
+    }
+
+    /// Fails unless this operator would have gone from the one charter to the other too, but for the time.
+    fn backups_for(
+        &self,
+        before: &Charter,
+        restored: &Charter,
+    ) -> Result<(RestorePoint, Vec<&Folder>), BackupError> {
+        let proposal = &restored.enactments().last().ok_or(BackupError::OtherProposal)?.message;
         let proposed = proposal.restores.0.ok_or(BackupError::OtherProposal)?;
-        let newest = self.newest()?;
+        if *proposal != log::restoration(before, proposed, proposal.open_run)
+            || proposal.open_run < least_first_run(before, proposed)
+        {
+            return Err(BackupError::OtherProposal);
+        }
+        let points = self.points(before)?;
         let on_disk = Folder(self.dir.data(Data::Point)).point().ok();
-        let on_disk = on_disk.and_then(|point| point.check(&self.charter).copied().ok());
-        let known = newest.map(|(_, point)| point).into_iter().chain(on_disk).map(|point| point.run).max();
+        let on_disk = on_disk.and_then(|point| point.check(before).copied().ok());
+        let known = points.iter().map(|&(_, point)| point).chain(on_disk).map(|point| point.run).max();
         if let Some(known) = known.filter(|&known| known > proposed.run) {
             return Err(BackupError::NotTheNewest { proposed: proposed.run, known });
         }
-        let found =
-            newest.filter(|&(_, point)| point == proposed).ok_or(BackupError::LacksBackup(proposed.run))?;
-        let is_ours = *proposal == log::restoration(&self.charter, proposed, proposal.open_run)
-            && proposal.open_run >= self.least_first_run(proposed);
-        is_ours.then_some(found).ok_or(BackupError::OtherProposal)
+        Ok((proposed, points.into_iter().filter(|it| it.1 == proposed).map(|it| it.0).collect()))
     }
 
     fn install_files(&self, backup: &Folder, blobs: &[Digest], packs: &[Pack]) -> Result<(), BackupError> {
@@ -190,4 +266,9 @@ impl Restore {
         check_the_clock()?;
         Ok(block_on(log::found(&store)).map_err(ServerError::from)?)
     }
+}
+
+/// Firms may know the numbers of an earlier restoration, even if that had no run.
+fn least_first_run(charter: &Charter, point: RestorePoint) -> RunId {
+    charter.gaps().map(|gap| gap.before).fold(point.run.next(), RunId::max).next()
 }

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use gridlock_protocol::{Charter, PublicKey, RunId};
 use gridlock_runner::folder_of_roots;
 
-use super::folder::{Folder, ROOTS, copy, files_in, named};
+use super::folder::{Folder, ROOTS, copy, files_in};
+use crate::process::files::named;
 
 /// Where each server's roots are: in the folder of runs of the server `me`, and in the backup.
 pub(super) fn folders(charter: &Charter, me: PublicKey, runs: &Path, backup: &Folder) -> Vec<[PathBuf; 2]> {

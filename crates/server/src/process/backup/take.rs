@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use gridlock_protocol::RunId;
+use gridlock_protocol::{RunId, Succession};
 use gridlock_runner::blobs_of_results;
 
 use super::books::BookSource;
@@ -55,7 +55,7 @@ impl ServerDir {
         let (run, _lock) = (point.message.run, backup.lock()?);
         if backup
             .charter()
-            .is_ok_and(|old| old.id() != charter.id() || old.amendments() > charter.amendments())
+            .is_ok_and(|old| matches!(old.compare(&charter), Succession::Ahead | Succession::Forked))
             || backup.point().is_ok_and(|old| old.check(&charter).is_ok_and(|old| old.run > run))
         {
             return Err(BackupError::Occupied(backup.0.clone()));
