@@ -9,7 +9,7 @@ use gridlock_net::Rate;
 use gridlock_platform::Platform;
 use gridlock_platform::network::Transport;
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{BookId, Enactment, Endorsed, SERVERS, ServerId, decode, encode, list_len};
+use gridlock_protocol::{BookId, Digest, Enactment, Endorsed, SERVERS, ServerId, decode, encode, list_len};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,15 @@ pub enum Query {
     IsReady,
     /// Its signature on its newest [restore point](gridlock_protocol::RestorePoint).
     RestorePoint(gridlock_protocol::VariantSince<4, ()>),
+    /// That point itself.
+    Point,
+    /// A piece of that point's state. The last is short.
+    PointPiece {
+        /// The hash of the whole.
+        state: Digest,
+        /// Which piece, from 0.
+        number: u32,
+    },
 }
 
 impl Query {
@@ -88,6 +97,8 @@ impl Query {
             | Self::Circuit
             | Self::IsReady
             | Self::Piece { .. }
+            | Self::Point
+            | Self::PointPiece { .. }
             | Self::RestorePoint(_) => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
         };
         is_in_proportion.then(|| decode(answer).ok())?
@@ -146,12 +157,13 @@ impl Peers {
         self.for_messages.try_charge(from, bytes.len() + MESSAGE_COST).then(|| decode(bytes).ok())?
     }
 
-    /// Charges a peer for blocks or a piece of a snapshot, which took `work` to read, and gives how long to
+    /// Charges a peer for blocks or a piece of a snapshot or restore point, which took `work` to read, and gives how long to
     /// hold them back. Reports are small, and books have a limit of their own.
     pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
         if !matches!(
-            Query::about_the_log(query),
-            Some(messages::Query::Blocks { .. } | messages::Query::Chunk { .. })
+            (query.len() <= MAX_LOG_QUERY_BYTES).then(|| decode(query)),
+            Some(Ok(Query::Log(messages::Query::Blocks { .. } | messages::Query::Chunk { .. })
+                | Query::PointPiece { .. }))
         ) {
             return Duration::ZERO;
         }

@@ -7,10 +7,10 @@ use crate::{
     Amendment, Charter, CharterId, Digest, Enactment, Endorsed, Invalid, QUORUM, RunId, Signable, Since,
 };
 
-/// The replicated state just after a run was published. A server signs it only if its own was the same.
+/// The replicated state just after a run was published, or a firm's key or suspension changed. A server signs it only if its own was the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestorePoint {
-    /// That run.
+    /// The last published run.
     pub run: RunId,
     /// The hash of the encoded state.
     pub state: Digest,

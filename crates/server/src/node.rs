@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{self, BoxFuture, select_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -11,7 +12,7 @@ use gridlock_book::FirmTag;
 use gridlock_platform::network::Transport;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{
-    Charter, Invalid, PublicKey, QUORUM, Refusal, RunId, SecretKey, ServerId, Signature, encode,
+    Charter, Invalid, PublicKey, QUORUM, Refusal, RestorePoint, RunId, SecretKey, ServerId, Signature, encode,
 };
 
 use crate::amendments::Amendments;
@@ -165,6 +166,17 @@ pub enum OpenError {
     Books(StoreError),
 }
 
+/// A restore point, as the peers may ask for it.
+#[derive(Clone)]
+pub struct KeptPoint {
+    /// The point.
+    pub message: RestorePoint,
+    /// This server's.
+    pub signature: Signature,
+    /// Answers [`Query::PointPiece`].
+    pub read_piece: Arc<dyn Fn(u32) -> Option<Bytes> + Send + Sync>,
+}
+
 /// A server.
 #[derive(Clone)]
 pub struct Node {
@@ -178,8 +190,8 @@ pub struct Node {
     pub circuits: Arc<Circuits>,
     /// See [`Night::seconds`](gridlock_protocol::Night::seconds). Whoever runs the node fills it.
     pub seconds_of_nights: Arc<Mutex<BTreeMap<RunId, u32>>>,
-    /// Its signature on its newest [restore point](gridlock_protocol::RestorePoint). The same holds.
-    pub signature_on_point: Arc<Mutex<Option<Signature>>>,
+    /// Its newest restore point. The same holds.
+    pub point: Arc<Mutex<Option<KeptPoint>>>,
     log_store: Arc<dyn Store>,
     book_store: Arc<dyn Store>,
 }
@@ -223,7 +235,7 @@ impl Node {
             amendments,
             circuits,
             seconds_of_nights: Arc::default(),
-            signature_on_point: Arc::default(),
+            point: Arc::default(),
             core,
             books,
             log_store,
@@ -282,7 +294,12 @@ impl Node {
             Some(Query::Piece { key, number }) => encode(&self.books.piece_for(from, key, number)),
             Some(Query::Nights) => encode(&*self.seconds_of_nights.lock()),
             Some(Query::IsReady) => encode(&(self.books.is_ready() && self.core.log.silent_for() <= SILENCE)),
-            Some(Query::RestorePoint(_)) => encode(&*self.signature_on_point.lock()),
+            Some(Query::RestorePoint(_)) => encode(&self.point.lock().as_ref().map(|it| it.signature)),
+            Some(Query::Point) => encode(&self.point.lock().as_ref().map(|it| it.message)),
+            Some(Query::PointPiece { state, number }) => {
+                let point = self.point.lock().clone().filter(|it| it.message.state == state);
+                encode(&point.and_then(|it| (it.read_piece)(number)))
+            }
             None => Vec::new(),
         }
     }

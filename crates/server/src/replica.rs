@@ -28,6 +28,14 @@ pub struct Touched {
     pub everyone: bool,
 }
 
+/// A restore point that is later than any that has been stored.
+pub enum UnkeptPoint {
+    /// Its run, and the encoded state.
+    Made(RunId, Vec<u8>),
+    /// A snapshot may have skipped one of this run.
+    Skipped(RunId),
+}
+
 /// The replicated state, and notice of what has changed in it.
 pub struct Replica {
     /// The charter as the state has amended it. It changes only under the state's lock, so take that first.
@@ -40,8 +48,8 @@ pub struct Replica {
     runs_changed: (Mutex<()>, Condvar),
     /// Work for [`crate::books`].
     pub touched: Watched<Touched>,
-    /// The last published run and the encoded state just after it, until whoever runs the node has stored them.
-    pub unkept_point: Watched<Option<(RunId, Vec<u8>)>>,
+    /// It stays until whoever runs the node has taken it.
+    pub unkept_point: Watched<Option<UnkeptPoint>>,
     pub(crate) fingerprints: Mutex<Fingerprints>,
 }
 
@@ -75,6 +83,19 @@ impl Replica {
         self.touched.update(|touched| touched.firms.extend(firms));
     }
 
+    /// The generation of each firm's key, and whether it is suspended.
+    fn privileges_of(&self, firms: &[FirmTag]) -> Vec<Option<(u32, bool)>> {
+        let state = self.state.read();
+        firms
+            .iter()
+            .map(|&tag| state.firm(tag).ok().map(|it| (it.generation, it.member.is_suspended)))
+            .collect()
+    }
+
+    fn run_of_a_point(&self, version: u8) -> Option<RunId> {
+        self.state.read().run_of_a_point().filter(|_| version >= RestorePoint::SINCE_VERSION)
+    }
+
     fn announce(&self, changed: Changed) {
         match changed {
             Changed::Firms(firms) => return self.touch(firms),
@@ -99,15 +120,22 @@ impl Machine for Replica {
         }
         let open = self.state.read().open_run();
         let published = self.state.read().published();
+        let members = match &command {
+            Command::Enrol(batch) => Vec::from_iter(batch.message.members.iter().map(|it| it.id.tag())),
+            _ => Vec::new(),
+        };
+        let privileges = self.privileges_of(&members);
         self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
         if self.state.read().open_run() != open {
             let hash = Digest::of_bytes(&self.snapshot());
             self.fingerprints.lock().note_own(open, hash);
         }
-        let newly_published = self.state.read().published().filter(|&run| Some(run) > published);
-        if let Some(run) = newly_published.filter(|_| version >= RestorePoint::SINCE_VERSION) {
+        let has_changed = |(before, now): (&Option<_>, _)| before.is_some() && *before != now;
+        let is_due = self.state.read().published() > published
+            || privileges.iter().zip(self.privileges_of(&members)).any(has_changed);
+        if let Some(run) = self.run_of_a_point(version).filter(|_| is_due) {
             let state = self.snapshot();
-            self.unkept_point.update(|point| *point = Some((run, state)));
+            self.unkept_point.update(|point| *point = Some(UnkeptPoint::Made(run, state)));
         }
     }
 
@@ -146,11 +174,14 @@ impl Machine for Replica {
         if let Some(version) = enacted.unknown_version() {
             return Err(DecodeError::Version(version));
         }
+        let version = enacted.terms().version;
         self.state.update(|state| {
             self.charter.update(|charter| *charter = Arc::new(enacted));
             *state = restored;
         });
         *self.fingerprints.lock() = Fingerprints::default();
+        let skipped = self.run_of_a_point(version).map(UnkeptPoint::Skipped);
+        self.unkept_point.update(|point| *point = skipped);
         self.announce(Changed::Everything);
         Ok(())
     }

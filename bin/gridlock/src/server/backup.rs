@@ -1,5 +1,6 @@
 //! `gridlock server backup` and `gridlock server restore`.
 
+use std::cmp::Reverse;
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
@@ -7,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use gridlock_protocol::{Health, QUORUM};
+use gridlock_protocol::{Health, QUORUM, RestorePoint, RunId, WITNESSES};
 use gridlock_server::{Proposal, Restore, ServerDir};
 use jiff::Timestamp;
 use serde_json::json;
@@ -48,13 +49,29 @@ pub struct RestoreArgs {
 }
 
 pub fn back_up(args: &BackupArgs, json: bool) -> anyhow::Result<()> {
-    let run = ServerDir::new(&args.dir).back_up(&args.to)?;
+    let dir = ServerDir::new(&args.dir);
+    let published = tokio::runtime::Runtime::new()?.block_on(last_published(&dir))?;
+    let run = dir.back_up(&args.to, published)?;
     if json {
         println!("{}", json!({ "run": run, "backup": args.to }));
     } else {
         println!("{} has the cooperative as of run {run}, and was read through.", args.to.display());
     }
     Ok(())
+}
+
+/// By the word of this server, or of three. What a restore has skipped does not count.
+async fn last_published(dir: &ServerDir) -> anyhow::Result<Option<RunId>> {
+    let (charter, key) = (dir.charter()?, dir.key()?.public());
+    let statuses = client_of(charter.clone(), dir.settings()?).statuses(STATUS_TIMEOUT).await;
+    let published =
+        statuses.into_iter().filter_map(|(server, status)| Some((status.ok()?.published?, server)));
+    let mut published =
+        Vec::from_iter(published.filter(|&(run, _)| charter.gaps().all(|gap| !gap.contains(run))));
+    published.sort_by_key(|&(run, _)| Reverse(run));
+    let own = published.iter().find(|it| Some(it.1) == charter.server_with(&key));
+    let can_be_backed_up = charter.terms().version >= RestorePoint::SINCE_VERSION;
+    Ok(published.get(WITNESSES - 1).max(own).map(|it| it.0).filter(|_| can_be_backed_up))
 }
 
 pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
@@ -108,7 +125,7 @@ pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
     } else {
         println!(
             "The cooperative goes back to the publication of run {}. Every book ends. Later runs are lost, and so are \
-             later enrolments, suspensions and REPLACED KEYS of firms: repeat those at once.\n\
+             enrolments and quotas since then, and suspensions and REPLACED KEYS since the backup: repeat those at once.\n\
              It goes on with run {}. Signing ends at {deadline}, and no run closes before that.\n{next_step}",
             gap.after, gap.before
         );

@@ -5,13 +5,16 @@ mod backup;
 mod last_words;
 
 use std::io::{self, IsTerminal};
-use std::os::unix::fs::{MetadataExt, lchown};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::fchown;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process;
 
 use anyhow::Context;
 use gridlock_server::{ServerDir, ServerError};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, fstat, openat, statat};
+use rustix::io::Errno;
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
@@ -27,6 +30,9 @@ const DEFAULT_LOG: &str = "warn,gridlock=info,commonware=error";
 
 /// It works even if an upgrade has replaced the program's file, or that is in a folder which only root may enter.
 const THIS_PROGRAM: &str = "/proc/self/exe";
+
+/// In place of root's group.
+const NO_GROUP: u32 = 65534;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -191,16 +197,32 @@ fn once_more(program: PathBuf) -> process::Command {
     command
 }
 
-/// Root mounts a new disk, and the server runs as the owner of its key. So root hands the disk over, and goes on as that user.
+/// Root mounts a new disk, and the server runs as the owner of its folder. So root hands the disk over, and goes on as that
+/// user. That user can put any link into the folder, so nothing in it is followed.
 fn become_owner_of(dir: &ServerDir) -> anyhow::Result<()> {
-    let key = std::fs::metadata(dir.key_path()).ok().filter(|key| key.uid() != 0);
-    let Some(key) = key.filter(|_| rustix::process::geteuid().is_root()) else { return Ok(()) };
-    let data = dir.data_path();
-    if data.is_dir() {
-        lchown(&data, Some(key.uid()), Some(key.gid())).with_context(|| data.display().to_string())?;
+    if !rustix::process::geteuid().is_root() {
+        return Ok(());
     }
-    Err(once_more(THIS_PROGRAM.into()).uid(key.uid()).gid(key.gid()).exec())
-        .context("cannot go on as the owner of the server's key")
+    let open =
+        |at: BorrowedFd<'_>, path: &Path, flags| openat(at, path, flags | OFlags::CLOEXEC, Mode::empty());
+    let named = || dir.path().display().to_string();
+    let folder = open(CWD, dir.path(), OFlags::DIRECTORY).with_context(named)?;
+    let mut owner = fstat(&folder).with_context(named)?;
+    if owner.st_uid == 0 {
+        match statat(&folder, "identity.key", AtFlags::SYMLINK_NOFOLLOW) {
+            Err(Errno::NOENT) => return Ok(()),
+            key => owner = key.with_context(named)?,
+        }
+    }
+    let (user, group) = (owner.st_uid, if owner.st_gid == 0 { NO_GROUP } else { owner.st_gid });
+    if user == 0 {
+        return Ok(());
+    }
+    if let Ok(data) = open(folder.as_fd(), "data".as_ref(), OFlags::DIRECTORY | OFlags::NOFOLLOW) {
+        fchown(data, Some(user), Some(group)).with_context(|| dir.data_path().display().to_string())?;
+    }
+    Err(once_more(THIS_PROGRAM.into()).uid(user).gid(group).exec())
+        .context("cannot go on as the owner of the server's folder")
 }
 
 fn start_logging(json: bool) {

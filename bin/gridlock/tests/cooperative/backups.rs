@@ -66,6 +66,53 @@ fn lose_disk(cluster: &Cluster, server: ServerId) {
 }
 
 #[test]
+fn a_backup_has_the_newest_run_and_keys_although_a_snapshot_has_skipped_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, workdir) = (dir.path(), Workdir(dir.path()));
+    let cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let back_up =
+        |server: u8, to: &str| workdir.run(&format!("server backup --dir coop/server-{server} --to {to}"));
+    cluster.kill(&ServerId::ALL[6..]);
+    workdir.send("A", "payable,b,1,100.00", " --booked-through 0").unwrap();
+    workdir.clear("A", 1);
+    assert_eq!(back_up(1, "earlier").unwrap()["run"], 1);
+    let roots = files_under(&dir.join("earlier/roots"));
+    assert!(roots.len() >= 5, "a prompt backup has only {roots:?}");
+
+    // One wrong bit makes the charter another's.
+    let charter = fs::read_to_string(dir.join("earlier/charter.toml")).unwrap();
+    fs::write(
+        dir.join("earlier/charter.toml"),
+        charter.replace("book_expiry_runs = 30", "book_expiry_runs = 31"),
+    )
+    .unwrap();
+    back_up(1, "earlier").unwrap();
+    assert_eq!(fs::read_to_string(dir.join("earlier/charter.toml")).unwrap(), charter);
+
+    let made = workdir.run(&format!("firm init --dir new-A --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+    workdir.as_operators("suspend --id B");
+    tokio::runtime::Runtime::new().unwrap().block_on(crate::upgrade::outgrow_the_blocks(&cluster, 0..54_000));
+    cluster.start_all().unwrap();
+    assert_eq!(back_up(7, "newest").unwrap()["run"], 1);
+    let log = fs::read_to_string(cluster.server_dir(ServerId::ALL[6]).join("log")).unwrap();
+    assert!(log.contains("took over the peers' snapshot"));
+
+    ServerId::ALL.into_iter().for_each(|server| lose_disk(&cluster, server));
+    for words in [" --from earlier --from newest --sign", ""] {
+        for server in 1..=5 {
+            workdir
+                .run(&format!("server restore --dir coop/server-{server} --proposal restore.json{words}"))
+                .unwrap();
+        }
+    }
+    ServerId::ALL[..5].iter().for_each(|&server| cluster.start(server).unwrap());
+    workdir.run("firm recover --dir new-A").unwrap();
+    assert_eq!(workdir.error_of("firm recover --dir A"), "not_enrolled");
+    assert_eq!(workdir.run("firm send --dir B").unwrap()["is_suspended"], true);
+}
+
+#[test]
 fn the_guides_drill_brings_a_cooperative_back_without_a_seed() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, workdir) = (dir.path(), Workdir(dir.path()));

@@ -296,6 +296,26 @@ fn root_prepares_a_new_disk_for_the_user_that_the_server_runs_as() {
     }
 }
 
+/// The same holds.
+#[test]
+fn no_link_in_the_servers_folder_makes_root_write_as_root() {
+    use std::os::unix::fs::{chown, symlink};
+    let [dir, roots] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    crate::gridlock(dir.path(), "server init --dir .");
+    if chown(dir.path(), Some(54_321), Some(0)).is_err() {
+        return;
+    }
+    let [key, precious] = ["key", "precious"].map(|name| roots.path().join(name));
+    fs::rename(dir.path().join("identity.key"), &key).and_then(|()| fs::write(&precious, "root's")).unwrap();
+    symlink(key, dir.path().join("identity.key")).unwrap();
+    fs::remove_dir_all(dir.path().join("data"))
+        .and_then(|()| fs::create_dir(dir.path().join("data")))
+        .unwrap();
+    symlink(&precious, dir.path().join("data/format-1")).unwrap();
+    assert!(!crate::command(dir.path(), "server recover --dir .").output().unwrap().status.success());
+    assert_eq!(fs::read_to_string(precious).unwrap(), "root's");
+}
+
 /// The consensus library panics if it cannot open that file.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_whose_journal_of_votes_cannot_be_locked_exits_with_1() {

@@ -16,7 +16,7 @@ use crate::{BINARY, read};
 
 /// Makes the log grow, so that an empty server must take a snapshot from its peers. That needs two snapshots. Each may
 /// come a whole block after it is due, so from an empty log the second comes by 53,000 of these firms.
-async fn outgrow_the_blocks(cluster: &Cluster, firms: Range<u32>) {
+pub async fn outgrow_the_blocks(cluster: &Cluster, firms: Range<u32>) {
     let key = SecretKey::generate().public();
     let member = |number| Member::new(FirmId::new(format!("{number:0250}")).unwrap(), key, 16);
     let members: Vec<_> = firms.map(member).collect();

@@ -13,6 +13,17 @@ impl State {
         books.filter(move |book| book.was_in_a_run_up_to(last, abandoned))
     }
 
+    /// The run of the restore point that this state can be. There is none between a restoration and the next publication.
+    pub fn run_of_a_point(&self) -> Option<RunId> {
+        self.published().filter(|run| self.runs.published().contains_key(run))
+    }
+
+    /// Orders the restore points of one run. Suspensions are not counted as they happen, so the state with more wins.
+    pub fn keys_replaced_and_firms_suspended(&self) -> (u64, usize) {
+        let keys = self.firms.values().map(|firm| u64::from(firm.generation)).sum();
+        (keys, self.firms.values().filter(|firm| firm.member.is_suspended).count())
+    }
+
     /// What becomes of the state at a restore point under `charter`, whose last enactment restores it. It keeps the firms,
     /// the published runs and their books, which all end. To all other rules that is a refresh which kept nothing, at the
     /// end of the gap.

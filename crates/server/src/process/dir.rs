@@ -80,6 +80,11 @@ impl ServerDir {
         Self(path.into())
     }
 
+    /// The directory itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
     /// The secret key's file.
     pub fn key_path(&self) -> PathBuf {
         self.0.join("identity.key")
@@ -266,6 +271,13 @@ impl ServerDir {
         let written = file.write_all(pid.as_bytes()).and_then(|()| file.set_len(pid.len() as u64));
         written.map_err(at(&self.pid_path()))?;
         Ok(file)
+    }
+
+    /// Whether the process that last claimed it is still a server. One that starts afresh keeps its id, and not the lock.
+    pub(super) fn has_a_live_server(&self) -> bool {
+        let pid = fs::read_to_string(self.pid_path()).ok().and_then(|pid| pid.trim().parse::<u32>().ok());
+        let command = pid.and_then(|pid| fs::read_to_string(format!("/proc/{pid}/cmdline")).ok());
+        command.is_some_and(|command| command.contains("\0run\0"))
     }
 
     pub(super) fn lock(&self) -> Result<File, ServerError> {

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use gridlock_protocol::{decode, encode};
 use gridlock_rules::state::BookKey;
@@ -17,10 +18,18 @@ use crate::process::error::ServerError;
 use crate::process::files::named;
 use crate::store::{BySize, FjallStore, Store};
 
+/// For a start, or for one book.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(120);
+/// A backup that is silent for this long makes way for the next, and calls again if it goes on.
+const CALLER_TIMEOUT: Duration = Duration::from_secs(3600);
+const PAUSE: Duration = Duration::from_millis(100);
+
 /// Answers one backup at a time, on a thread of its own. The caller must have claimed the folder.
 pub(in crate::process) fn serve_books(dir: &ServerDir, books: &Arc<Books>) {
     let books = Arc::downgrade(books);
     let answer = move |mut caller: UnixStream| -> io::Result<()> {
+        caller.set_read_timeout(Some(CALLER_TIMEOUT))?;
+        caller.set_write_timeout(Some(CALLER_TIMEOUT))?;
         loop {
             let key = decode(&read_record(&mut caller)?).map_err(io::Error::other)?;
             let book = books.upgrade().and_then(|books| books.get(key));
@@ -28,7 +37,11 @@ pub(in crate::process) fn serve_books(dir: &ServerDir, books: &Arc<Books>) {
         }
     };
     let serving = listen(dir).and_then(|socket| {
-        let serve = move || socket.incoming().map_while(Result::ok).for_each(|caller| _ = answer(caller));
+        let serve = move || {
+            for caller in socket.incoming() {
+                caller.map_or_else(|_| std::thread::sleep(PAUSE), |caller| _ = answer(caller));
+            }
+        };
         std::thread::Builder::new().name("backups".into()).spawn(serve)
     });
     if let Err(error) = serving {
@@ -52,14 +65,29 @@ pub(super) enum BookSource {
 }
 
 impl BookSource {
+    /// A server that is starting, or starting again, has no socket for a while. It is waited for, and not locked out.
     pub fn open(dir: &ServerDir) -> Result<Self, ServerError> {
-        match dir.at_socket(UnixStream::connect) {
-            Ok(server) => Ok(Self::Running(server)),
-            Err(_) => {
-                let _lock = dir.lock()?;
-                dir.check_formats()?;
-                Ok(Self::Stopped { store: dir.open_books()?.into(), _lock })
+        let began = Instant::now();
+        loop {
+            let connect = |path| {
+                let server = UnixStream::connect(path)?;
+                server.set_read_timeout(Some(SERVER_TIMEOUT)).map(|()| server)
+            };
+            if let Ok(server) = dir.at_socket(connect) {
+                return Ok(Self::Running(server));
             }
+            let may_wait = began.elapsed() < SERVER_TIMEOUT;
+            if !(may_wait && dir.has_a_live_server()) {
+                match dir.lock() {
+                    Err(ServerError::AlreadyRunning(_)) if may_wait => {}
+                    lock => {
+                        let _lock = lock?;
+                        dir.check_formats()?;
+                        return Ok(Self::Stopped { store: dir.open_books()?.into(), _lock });
+                    }
+                }
+            }
+            std::thread::sleep(PAUSE);
         }
     }
 
@@ -81,6 +109,20 @@ impl BookSource {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_that_has_no_socket_yet_is_waited_for() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = ServerDir::new(root.path());
+        let _claim = dir.claim().unwrap();
+        std::thread::scope(|scope| {
+            let opening = scope.spawn(|| BookSource::open(&dir));
+            // Longer than the lock is tried.
+            std::thread::sleep(Duration::from_secs(7));
+            let _socket = listen(&dir).unwrap();
+            assert!(matches!(opening.join().unwrap(), Ok(BookSource::Running(_))));
+        });
+    }
 
     #[test]
     fn a_running_server_is_reached_however_long_the_path_of_its_folder_is() {

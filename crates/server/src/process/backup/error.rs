@@ -17,6 +17,21 @@ pub enum BackupError {
          later, and get four peers' signatures on its state"
     )]
     NoPoint,
+    /// The server has no point of the newest run.
+    #[error(
+        "the backup now has run {run}, but run {published} is published. Try again once this server has caught up"
+    )]
+    Behind {
+        /// What the backup has.
+        run: RunId,
+        /// What it lacks.
+        published: RunId,
+    },
+    /// No firm could give notice of the run after a restore.
+    #[error(
+        "the backup now has run {0}, but not the five servers' roots that its notices take. Try again once five servers serve"
+    )]
+    LacksRoots(RunId),
     /// The folder has a backup that this one must not replace.
     #[error("{} has a later backup, or another cooperative's. It was left as it is", .0.display())]
     Occupied(PathBuf),
@@ -28,7 +43,7 @@ pub enum BackupError {
     Unusable(PathBuf),
     /// This operator knows of a later run than the one to restore.
     #[error(
-        "the restore would go back to run {proposed}, but run {known} can be had. Give the others that backup, and make a \
+        "the restore would go back to run {proposed}, but a later backup of run {known} can be had. Give the others that backup, and make a \
          new proposal from it. If only this server's own disk has it, run `gridlock server backup` first"
     )]
     NotTheNewest {

@@ -1,20 +1,29 @@
-//! Keeps the newest restore point in `data/point`, and gathers five signatures on it.
+//! Keeps the newest restore point in `data/point`, gathers five signatures on it, and fetches one that a snapshot has skipped.
 
-use std::io::Write;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
+use gridlock_consensus::log::Machine;
 use gridlock_consensus::peers::Query;
 use gridlock_protocol::{
-    Digest, Endorsed, Invalid, QUORUM, RestorePoint, RunId, ServerId, Signature, VariantSince,
+    Digest, Endorsed, Invalid, QUORUM, RestorePoint, RunId, ServerId, Signature, VariantSince, WITNESSES,
 };
 
 use super::folder::{BLOBS, Folder};
-use crate::node::Node;
+use crate::node::{Core, KeptPoint, Node};
 use crate::process::dir::{Data, ServerDir};
 use crate::process::files::replace;
+use crate::replica::UnkeptPoint;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+const PIECE_BYTES: usize = 2 << 20;
+const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+const SPARE_BYTES: usize = 256 << 20;
 /// The pause between two rounds of questions doubles from the one to the other.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
@@ -22,33 +31,49 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// It never ends. No night depends on a point, so a failure to store one is only logged.
 pub(in crate::process) async fn keep_points(node: Node, dir: ServerDir) {
     let (folder, unkept) = (Folder(dir.data(Data::Point)), &node.core.replica.unkept_point);
+    let mut skipped = None;
     loop {
         let kept = folder.point().ok();
-        let last_run = kept.as_ref().map(|point| point.message.run);
+        let last = kept.as_ref().map(|point| point.message);
         let gather = async {
             if let Some(point) = kept {
                 gather_signatures(&node, &folder, point).await;
             }
             std::future::pending().await
         };
-        tokio::select! {
-            () = unkept.when(Option::is_some) => {}
-            () = gather => {}
-        }
-        // Each start applies the latest blocks again.
-        if let Some((run, state)) = unkept.update(Option::take).filter(|&(run, _)| Some(run) > last_run) {
-            let (node, folder) = (node.clone(), folder.clone());
-            if let Ok(Err(error)) =
-                tokio::task::spawn_blocking(move || store(&node, &folder, run, &state)).await
-            {
-                tracing::error!(%error, "cannot store a restore point, so this night cannot be backed up");
+        let next = tokio::select! {
+            biased;
+            () = unkept.when(Option::is_some) => unkept.update(Option::take),
+            () = gather => None,
+            (run, state) = fetch_skipped(&node, skipped, last) => Some(UnkeptPoint::Made(run, state)),
+        };
+        skipped = None;
+        match next {
+            Some(UnkeptPoint::Skipped(run)) => skipped = Some(run),
+            // Each start applies the latest blocks again.
+            Some(UnkeptPoint::Made(run, state)) if last.is_none_or(|last| run >= last.run) => {
+                let (node, folder) = (node.clone(), folder.clone());
+                let storing = tokio::task::spawn_blocking(move || store(&node, &folder, last, run, &state));
+                if let Ok(Err(error)) = storing.await {
+                    tracing::error!(%error, "cannot store a restore point, so this night cannot be backed up");
+                }
             }
+            _ => {}
         }
     }
 }
 
-fn store(Node { core, .. }: &Node, folder: &Folder, run: RunId, state: &[u8]) -> std::io::Result<()> {
+fn store(
+    Node { core, .. }: &Node,
+    folder: &Folder,
+    last: Option<RestorePoint>,
+    run: RunId,
+    state: &[u8],
+) -> io::Result<()> {
     let message = RestorePoint { run, state: Digest::of_bytes(state) };
+    if last == Some(message) && folder.check_blob(message.state).is_ok() {
+        return Ok(());
+    }
     // The files that the old point names are being erased, so it is of no more use.
     folder.retain(BLOBS, [])?;
     replace(&folder.path(BLOBS, message.state), |file| file.write_all(state))?;
@@ -56,10 +81,60 @@ fn store(Node { core, .. }: &Node, folder: &Folder, run: RunId, state: &[u8]) ->
     folder.write_point(&Endorsed { message, signatures })
 }
 
+/// The point of the `skipped` run or a later one that three peers have, unless that is the `last` here.
+async fn fetch_skipped(
+    Node { core, .. }: &Node,
+    skipped: Option<RunId>,
+    last: Option<RestorePoint>,
+) -> (RunId, Vec<u8>) {
+    let mut pause = FIRST_PAUSE;
+    while let Some(run) = skipped {
+        tokio::time::sleep(pause).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
+        let ask =
+            async |peer| core.peers.ask::<Option<RestorePoint>>(peer, &Query::Point, PEER_TIMEOUT).await?;
+        let points = Vec::from_iter(join_all(core.peers.all().map(ask)).await.into_iter().flatten());
+        let is_attested =
+            |point: &&RestorePoint| points.iter().filter(|other| other == point).count() >= WITNESSES;
+        let Some(&point) = points.iter().filter(|point| point.run >= run).find(is_attested) else { continue };
+        if Some(point) == last {
+            break;
+        }
+        // Until the next publication, a state loses little more than replaced books.
+        let most_bytes = 2 * core.replica.snapshot().len() + SPARE_BYTES;
+        if let Some(state) =
+            core.peers.first_to_give(|peer| fetch_state(core, peer, point.state, most_bytes)).await
+        {
+            return (point.run, state);
+        }
+    }
+    std::future::pending().await
+}
+
+async fn fetch_state(core: &Core, peer: ServerId, state: Digest, most_bytes: usize) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    for number in 0..=(most_bytes / PIECE_BYTES) as u32 {
+        let query = Query::PointPiece { state, number };
+        let piece: Bytes = core.peers.fetch::<Option<Bytes>>(peer, &query, PIECE_TIMEOUT).await??;
+        bytes.extend_from_slice(&piece);
+        if piece.len() != PIECE_BYTES {
+            break;
+        }
+    }
+    Some(bytes).filter(|bytes| Digest::of_bytes(bytes) == state)
+}
+
+fn read_piece(path: &Path, number: u32) -> io::Result<Bytes> {
+    let (mut file, mut piece) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(u64::from(number) * PIECE_BYTES as u64))?;
+    file.take(PIECE_BYTES as u64).read_to_end(&mut piece).map(|_| piece.into())
+}
+
 async fn gather_signatures(node: &Node, folder: &Folder, mut point: Endorsed<RestorePoint>) {
-    let (core, message) = (&node.core, point.message);
+    let (core, message, path) = (&node.core, point.message, folder.path(BLOBS, point.message.state));
     let own = point.signatures.iter().find(|&&(signer, _)| signer == core.me);
-    *node.signature_on_point.lock() = own.map(|&(_, signature)| signature);
+    let read_piece = Arc::new(move |number| read_piece(&path, number).ok());
+    *node.point.lock() = own.map(|&(_, signature)| KeptPoint { message, signature, read_piece });
     let is_valid = |&signature: &(ServerId, Signature)| {
         let alone = Endorsed { message, signatures: vec![signature] };
         matches!(alone.check(&core.charter), Err(Invalid::TooFewSignatures { .. }))

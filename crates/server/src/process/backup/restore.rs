@@ -206,7 +206,7 @@ impl Restore {
                 Err(error) => failure = Some(error.into()),
             }
         }
-        points.sort_by_key(|(_, point)| Reverse(point.run));
+        points.sort_by_cached_key(|&(backup, point)| Reverse(age_of(backup, point)));
         failure.filter(|_| points.is_empty()).map_or(Ok(points), Err)
     }
 
@@ -224,10 +224,14 @@ impl Restore {
             return Err(BackupError::OtherProposal);
         }
         let points = self.points(before)?;
-        let on_disk = Folder(self.dir.data(Data::Point)).point().ok();
-        let on_disk = on_disk.and_then(|point| point.check(before).copied().ok());
-        let known = points.iter().map(|&(_, point)| point).chain(on_disk).map(|point| point.run).max();
-        if let Some(known) = known.filter(|&known| known > proposed.run) {
+        let own = Folder(self.dir.data(Data::Point));
+        let on_disk = own.point().ok().and_then(|point| Some((&own, *point.check(before).ok()?)));
+        let ages = Vec::from_iter(
+            points.iter().copied().chain(on_disk).map(|(folder, point)| (age_of(folder, point), point)),
+        );
+        let of_proposed = ages.iter().filter(|it| it.1 == proposed).map(|it| it.0).max();
+        let is_later = |age: &Age| of_proposed.map_or(age.0 > proposed.run, |proposed| *age > proposed);
+        if let Some((known, _)) = ages.iter().map(|it| it.0).max().filter(is_later) {
             return Err(BackupError::NotTheNewest { proposed: proposed.run, known });
         }
         Ok((proposed, points.into_iter().filter(|it| it.1 == proposed).map(|it| it.0).collect()))
@@ -271,4 +275,11 @@ impl Restore {
 /// Firms may know the numbers of an earlier restoration, even if that had no run.
 fn least_first_run(charter: &Charter, point: RestorePoint) -> RunId {
     charter.gaps().map(|gap| gap.before).fold(point.run.next(), RunId::max).next()
+}
+
+/// Later points have the greater: their run, and [what has happened since](State::keys_replaced_and_firms_suspended).
+type Age = (RunId, Option<(u64, usize)>);
+
+fn age_of(folder: &Folder, point: RestorePoint) -> Age {
+    (point.run, folder.state(&point).ok().map(|state| state.keys_replaced_and_firms_suspended()))
 }

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use gridlock_protocol::{RunId, Succession};
+use gridlock_protocol::{Charter, QUORUM, RunId, Succession};
 use gridlock_runner::blobs_of_results;
 
 use super::books::BookSource;
@@ -20,15 +20,16 @@ const PAUSE: Duration = Duration::from_millis(250);
 impl ServerDir {
     /// Brings the backup in `to` up to the last published run, and gives that. It reads the whole backup through, and
     /// copies what is missing or damaged. The server may be running, and never waits for it. If it fails or is killed,
-    /// the backup stays as it was.
-    pub fn back_up(&self, to: &Path) -> Result<RunId, BackupError> {
+    /// the backup stays as it was. It also fails if all that it could copy lacks the `published` run, or that run's notices.
+    pub fn back_up(&self, to: &Path, published: Option<RunId>) -> Result<RunId, BackupError> {
         self.check_data()?;
         let mut first_failure = None;
         loop {
             let mut books = BookSource::open(self)?;
-            let outcome = self.copy_to(&Folder(to.into()), &mut books);
+            let outcome = self.copy_to(&Folder(to.into()), &mut books, published);
             let may_pass = match &outcome {
-                Err(BackupError::NoPoint) => self.data(Data::Point).exists(),
+                Err(BackupError::NoPoint) => self.data(Data::Point).exists() || published.is_some(),
+                Err(BackupError::Behind { .. } | BackupError::LacksRoots(_)) => true,
                 Err(BackupError::File(error)) => {
                     matches!(
                         error.kind(),
@@ -47,17 +48,26 @@ impl ServerDir {
         }
     }
 
-    fn copy_to(&self, backup: &Folder, books: &mut BookSource) -> Result<RunId, BackupError> {
+    fn copy_to(
+        &self,
+        backup: &Folder,
+        books: &mut BookSource,
+        published: Option<RunId>,
+    ) -> Result<RunId, BackupError> {
         let (own, runs, charter) =
             (Folder(self.data(Data::Point)), Folder(self.data(Data::Runs)), self.charter()?);
         let point =
             own.point().ok().filter(|point| point.check(&charter).is_ok()).ok_or(BackupError::NoPoint)?;
         let (run, _lock) = (point.message.run, backup.lock()?);
-        if backup
-            .charter()
-            .is_ok_and(|old| matches!(old.compare(&charter), Succession::Ahead | Succession::Forked))
-            || backup.point().is_ok_and(|old| old.check(&charter).is_ok_and(|old| old.run > run))
-        {
+        let old = backup.point().ok();
+        let run_under = |charter| Some(old.as_ref()?.check(charter).ok()?.run);
+        // A charter with a wrong bit may pass for another cooperative's, but no point verifies under it.
+        let theirs = backup.charter().ok();
+        let is_to_stay = |theirs| match Charter::compare(theirs, &charter) {
+            Succession::Ahead => true,
+            _ => theirs.id() != charter.id() && run_under(theirs).is_some(),
+        };
+        if theirs.as_ref().is_some_and(is_to_stay) || run_under(&charter) > Some(run) {
             return Err(BackupError::Occupied(backup.0.clone()));
         }
 
@@ -77,9 +87,15 @@ impl ServerDir {
 
         backup.retain(BLOBS, blobs.into_iter().chain([point.message.state]))?;
         backup.retain(BOOKS, packs.iter().map(Pack::name))?;
+        let mut servers_with_roots = 0;
         for [on_server, in_backup] in roots::folders(&charter, self.key()?.public(), &runs.0, backup) {
             roots::mirror(&on_server, &in_backup, run)?;
+            servers_with_roots += usize::from(in_backup.join(run.to_string()).exists());
         }
-        Ok(run)
+        match published.filter(|&published| published > run) {
+            Some(published) => Err(BackupError::Behind { run, published }),
+            None if servers_with_roots < QUORUM => Err(BackupError::LacksRoots(run)),
+            None => Ok(run),
+        }
     }
 }
