@@ -237,8 +237,8 @@ fn advice_without_readmission(statuses: &[&Status]) -> Option<String> {
             "One of the three must run `gridlock server recover --vote-at-once`, once the operators have agreed"
         }
         _ => {
-            "Erase nothing. Only copies that were made while all seven were stopped together can start again. Without \
-              those, found a new cooperative"
+            "Erase nothing, and put no old copy of a disk back. Five operators must restore a backup, as \
+             docs/back-up-and-restore.md says"
         }
     };
     Some(format!(
@@ -474,6 +474,7 @@ mod tests {
         };
         assert!(told(2).ends_with("resumes by itself."));
         assert!(told(3).contains("--vote-at-once") && !told(3).contains("by itself"));
+        assert!(told(4).contains("restore a backup"));
         assert!(told(6).contains("Erase nothing") && !told(6).contains("--vote-at-once"));
     }
 }

@@ -204,6 +204,11 @@ fn the_guides_drill_brings_a_cooperative_back_without_a_seed() {
     for server in ServerId::ALL {
         assert_eq!(seeds_in(&cluster.server_dir(server).join("data"), &old_seeds), 0, "on server {server}");
     }
+    let log = fs::read_to_string(dir.join("coop/server-6/log")).unwrap();
+    assert!(
+        log.contains("this disk is empty or old"),
+        "the survivor's votes of the lost log pass for current"
+    );
     let results = |folder: &str| {
         HashSet::<_>::from_iter(
             files_under(&dir.join(folder)).iter().map(|it| it.file_name().unwrap().to_owned()),

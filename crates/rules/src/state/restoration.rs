@@ -38,7 +38,8 @@ impl State {
         let Self { mut firms, enrolled, amendments, mut closed, mut abandoned, runs, nights, .. } = self;
         closed.retain(|&run, _| run <= gap.after);
         abandoned.retain(|&run| run <= gap.after);
-        firms.values_mut().for_each(|firm| firm.end_all_books(gap.after, &abandoned));
+        let oldest_kept = *runs.published().keys().next()?;
+        firms.values_mut().for_each(|firm| firm.end_all_books(gap.after, oldest_kept, &abandoned));
         let mut state = Self {
             firms,
             enrolled,

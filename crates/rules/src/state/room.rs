@@ -138,7 +138,9 @@ impl State {
         let old = firm.map(|firm| self.claim(terms, firm)).unwrap_or_default();
         let new = Claim::new(|share| member.quota(&terms.limits, share), self.room.share, old.used);
         let firms = self.firms.len() + usize::from(firm.is_none());
-        self.room.claimed.least - old.least + new.least <= terms.limits.run_slots(firms)
+        // A restoration can keep a lowered limit, and lose the cuts that had made room for it.
+        let is_no_more = firm.is_some() && new.least <= old.least;
+        is_no_more || self.room.claimed.least - old.least + new.least <= terms.limits.run_slots(firms)
     }
 
     /// Whether amended limits would leave room for all quotas.

@@ -13,13 +13,14 @@ use futures::future::BoxFuture;
 use gridlock_platform::disk::{Batch, Store, StoreError};
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::Watched;
-use gridlock_protocol::{Digest, decode, encode};
+use gridlock_protocol::{Charter, Digest, decode, encode};
 use serde::{Deserialize, Serialize};
 
 use super::counters::Counters;
 use crate::log::env::Env;
 use crate::log::finality::Finality;
 use crate::log::messages::Counter;
+use crate::log::simplex::keys::view_of_certificate;
 use crate::log::timeout::Laps;
 
 const KEY: &[u8] = b"record";
@@ -60,6 +61,14 @@ impl Version {
     /// What `store` has of one.
     pub fn read(store: &dyn Store) -> Result<Option<Self>, StoreError> {
         Ok(store.get(KEY)?.and_then(|bytes| decode(&bytes).ok()))
+    }
+
+    /// Whether it is from before the last restoration. Counters begin again there, so the peers' would not show that the
+    /// server has voted since.
+    pub(in crate::log) fn is_of_a_lost_log(&self, charter: &Charter) -> bool {
+        let restoration = charter.epoch_changes().filter(|it| it.gap().is_some()).last();
+        let floor = self.floor.as_ref().and_then(view_of_certificate);
+        floor.zip(restoration).is_some_and(|(floor, restoration)| floor <= restoration.block.0)
     }
 }
 

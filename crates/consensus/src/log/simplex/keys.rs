@@ -50,6 +50,11 @@ impl Keys {
     }
 }
 
+/// Its signatures are not checked.
+pub(in crate::log) fn view_of_certificate(certificate: &Bytes) -> Option<u64> {
+    Finalization::decode_cfg(certificate.clone(), &SERVERS).ok().map(|it| view_of(&it))
+}
+
 pub(super) fn finality(finalization: &Finalization) -> Finality {
     let block = block_id(view_of(finalization), finalization.proposal.payload);
     Finality { block, certificate: finalization.encode() }

@@ -84,3 +84,70 @@ fn runs_are_counted_back_across_any_gaps() {
     assert_eq!(counted(&from_the_same_backup), [201, 200, 10, 9, 8, 7]);
     assert_eq!(twice.runs_before(RunId(10), 3), RunId(7));
 }
+
+fn re_enrol(coop: &mut Cooperative, firm: u8, change: impl FnOnce(&mut Member)) -> bool {
+    let old = coop.state.firm(fixtures::firm(firm, 0).1.tag).unwrap().member.clone();
+    let mut new = Member { replaces: Some(old.digest()), ..old };
+    change(&mut new);
+    let batch = gridlock_protocol::Enrolment { last_run: coop.state.open_run(), members: vec![new.clone()] };
+    coop.say(&ALL[..1], Command::Enrol(fixtures::endorsed(&coop.charter, batch, &ALL[..5])));
+    coop.state.firm(new.id.tag()).unwrap().member == new
+}
+
+/// The first book's last run is abandoned. The second accounts for its statement, and is ended before it is in a run.
+fn with_an_erased_statement() -> Cooperative {
+    let mut coop = Cooperative::new();
+    assert_eq!(coop.save(0, 1, 0), Ok(Some(1)));
+    coop.night();
+    coop.close();
+    assert!(coop.abandon(2));
+    assert_eq!(coop.save(0, 2, 1), Ok(Some(3)));
+    assert!(re_enrol(&mut coop, 0, |member| member.max_slots = 0));
+    coop.night();
+    assert_eq!(coop.kept_runs(), [3]);
+    coop
+}
+
+fn archived_by_the_next_run(coop: &mut Cooperative) -> usize {
+    let run = coop.state.open_run();
+    coop.close();
+    coop.state.roster(&coop.charter, run).unwrap().archived.len()
+}
+
+#[test]
+fn no_run_after_a_restoration_wants_a_statement_that_is_erased() {
+    assert_eq!(archived_by_the_next_run(&mut with_an_erased_statement()), 0);
+    assert_eq!(archived_by_the_next_run(&mut restored(with_an_erased_statement(), FIRST)), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a refresh wants an erased statement")]
+fn nor_does_one_after_a_refresh() {
+    let mut coop = with_an_erased_statement();
+    assert!(re_enrol(&mut coop, 0, |member| member.max_slots = 64));
+    let abandoned = BTreeSet::from([RunId(2)]);
+    coop.close();
+    assert_eq!(coop.save(0, 3, 3), Ok(Some(5)));
+    let mut firm = coop.state.firm(fixtures::firm(0, 0).1.tag).unwrap().clone();
+    firm.erase_unused(RunId(4), &abandoned);
+    assert_eq!(
+        firm.last_statements(RunId(4), &abandoned).count(),
+        0,
+        "known bug: a refresh wants an erased statement"
+    );
+}
+
+#[test]
+fn a_key_can_be_replaced_although_a_restoration_has_lost_the_cuts_that_a_lower_limit_needed() {
+    let mut coop = at_a_point();
+    let point = coop.state.clone();
+    assert!((0..2).all(|firm| re_enrol(&mut coop, firm, |member| member.max_slots = 16)));
+    let lowered = fixtures::amendment(&coop.charter, |terms| terms.limits.max_run_slots = 100);
+    coop.say(&ALL[..1], Command::Amend(lowered.into()));
+    let enacted = coop.state.enact(&coop.charter, (1, Digest([0; 32]))).unwrap();
+    let certified = fixtures::endorsed(&coop.charter, enacted.enactments()[0].message.clone(), &ALL[..5]);
+    let charter = coop.charter.follow(&certified).unwrap();
+    let mut coop = restored(Cooperative { charter, state: point, ..coop }, FIRST);
+    assert!(!re_enrol(&mut coop, 0, |member| member.max_slots += 16));
+    assert!(re_enrol(&mut coop, 0, |member| member.key = fixtures::firm(0, 1).0.key));
+}
