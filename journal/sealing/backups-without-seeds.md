@@ -2,6 +2,8 @@
 
 10 January 2027. The guide is [back up and restore](../../docs/back-up-and-restore.md).
 
+Since then, [only the restored log certifies a restoration](one-successor-of-a-charter.md), and [new keys and suspensions make points too](../bugs/a-backup-was-not-what-it-said.md).
+
 **The problem.** Four lost disks ended a cooperative. Copies helped only if all seven servers were stopped together, and then [a run got a second result](a-restore-of-all-servers.md). We want copies that are made on running servers, at different times, to bring it back beside two liars.
 No run number may get a second result, no refresh may be undone, and a stolen backup may show no more than a stolen disk.
 

@@ -36,8 +36,8 @@ Call a proposal *finished* if five have signed, and *decided* if its log has a f
 | Every finished proposal of a later round extends *P*. | Take the first, *Q*, that does not. One of those three has signed it. It did so after it had started *P*, since it starts only its last signature. Its lock was then *P* or a later finished one, so *Q* extends a finished one whose round is from *P*'s up to its own. That extends *P*, by the choice of *Q*. If a certificate had released the lock, *Q* extends that, and that agrees with *P* by the same induction. |
 | So no two rivals are certified. | Both would be in decided proposals, and the later extends the earlier. |
 | The old log and a certified restoration exclude each other. | Three honest operators have started, and cannot return. That leaves four voters. |
-| A proposal that was given up, replaced or has lapsed is dead. | Liars can finish it at any time. But it needs three honest operators who signed it in time, have neither recovered nor signed another, and now start it. And they refuse while five servers take part. |
-| Five honest operators can always go on. | The one with the latest lock, and then the latest round, proposes. The refusals name whom to ask. |
+| A proposal that was given up, replaced or has lapsed is dead. | Liars can finish it at any time. But it needs three honest operators who signed it in time, have neither recovered nor signed another, and now start it. And they refuse while five servers take part. As the base of another it gives up no run: a signer looks for later points under what it has itself started. |
+| Five honest operators can always go on. | The one with the latest lock proposes. Nobody signs a round that is over five minutes ahead of its clock, so after that long its round is the latest too. |
 
 The rule of the clock is unchanged: it rests on when honest operators sign.
 
@@ -49,6 +49,18 @@ A proposal that operators signed **under 63808975** and gave up stays a certific
 
 `testing/models/src/restore.rs` searches five honest operators with real pledges, and three proposals, in nine ways of being rivals or extending each other. A first model with seven proposals, and with each operator's whole past, did not end in minutes. Liars sign, vote for and certify everything, and there is no deadline. It finds the fork if signatures certify, if a start does not lock,
 or if an operator starts what it has left.
+
+## The review
+
+Another model attacked the first draft. The lock held, and five things around it did not.
+
+| Fault | Fix |
+|---|---|
+| Liars finished a dropped proposal, and made it the base of a later one. Its gap hid every later backup from the check. | The check goes by the signer's own pledge. |
+| A known restoration at the *end* of the list had its deadline checked, while another was installed. | Only a known beginning is skipped. |
+| A round could be two days ahead. One operator with that and another with a lock refused each other for as long. | Five minutes. |
+| A server that had lost an amendment ran in the old log despite its pledge. | It starts again when it learns that amendment. |
+| A base that was certified long ago could release a lock. | It counts as none. |
 
 ## What it costs
 

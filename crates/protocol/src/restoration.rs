@@ -108,8 +108,8 @@ impl Charter {
     /// With those restorations of a proposal that it lacks, as yet without certificates. It gives nothing unless they
     /// follow from it.
     pub fn under(&self, proposal: &RestoreProposal) -> Option<Self> {
-        let is_new = |new: &&Enactment| self.enactments.iter().all(|known| known.message != **new);
-        proposal.restorations.iter().filter(is_new).try_fold(self.clone(), |mut charter, next| {
+        let is_known = |it: &&Enactment| self.enactments.iter().any(|known| known.message == **it);
+        proposal.restorations.iter().skip_while(is_known).try_fold(self.clone(), |mut charter, next| {
             let follows = *next == charter.restoration(next.restores.0?, next.open_run, next.block.0);
             charter.enactments.push(Endorsed::new(next.clone()));
             follows.then_some(charter)

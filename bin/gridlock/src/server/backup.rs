@@ -89,6 +89,10 @@ pub fn restore(args: &RestoreArgs, json: bool) -> anyhow::Result<()> {
         }
     };
     let gap = proposal.gap()?;
+    ensure!(
+        !(args.sign && restore.is_in_force(&proposal)?),
+        "nothing was changed: that restore has taken effect. To join it, leave --sign out. For another, name a new file"
+    );
     if args.sign && restore.is_to_sign(&proposal)? {
         runtime.block_on(check_that_the_log_has_stopped(&dir, &restore))?;
         // Signing sets the data aside, so a folder that cannot be written to must show before that.

@@ -242,7 +242,9 @@ async fn follow_amendments(
         }
         charter = node.amendments.after(&charter).await;
         dir.store_charter(&charter)?;
-        if !running.is_certified() || !charter.has_the_seats_of(running) {
+        // An amendment that it had lost can be the one that its pledge follows.
+        let is_pledged = dir.pledge().is_ok_and(|pledge| pledge.lock(&charter).is_some());
+        if is_pledged || !running.is_certified() || !charter.has_the_seats_of(running) {
             break;
         }
     }

@@ -60,12 +60,12 @@ pub enum BackupError {
     OtherProposal,
     /// What this operator has signed or started rules the proposal out.
     #[error(
-        "nothing was changed: {0}. If the cooperative is still to be restored, make a new proposal on this server"
+        "nothing was changed: {0}. If the cooperative is still to be restored, make a new proposal on this server, or on another in five minutes"
     )]
     Bound(#[from] Bound),
     /// The proposal's first run is not in the near future.
     #[error(
-        "this proposal can be signed only in the two days before {}: check this machine's clock, or make a new one",
+        "this proposal can be signed only in the two days before {}: check this machine's clock and the proposer's, or make a new one",
         .0.minute()
     )]
     NotNow(RunId),

@@ -25,6 +25,8 @@ use crate::store::{Batch, FjallStore, Store};
 
 /// Books are synced once so many bytes wait.
 const BATCH_BYTES: usize = 32 << 20;
+/// A round may be so far ahead of the signer's clock. It then signs no other operator's proposal for as long.
+const MOST_MS_AHEAD: u64 = 5 * 60_000;
 
 /// The file that goes from operator to operator.
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,7 +102,7 @@ impl Restore {
     }
 
     /// Whether the restored log has certified it.
-    fn is_in_force(&self, proposal: &Proposal) -> Result<bool, BackupError> {
+    pub fn is_in_force(&self, proposal: &Proposal) -> Result<bool, BackupError> {
         Ok(self.charter.under(&proposal.signed.message).ok_or(BackupError::OtherProposal)?.is_certified())
     }
 
@@ -160,17 +162,19 @@ impl Restore {
         let (message, first_run) = (&proposal.signed.message, proposal.gap()?.before);
         let check_the_clock = || {
             let ahead = |minute: RunId| minute.0.saturating_sub(RunId::of_minute(now_ms()).0);
-            let made = RunId::of_minute(message.round.try_into().unwrap_or(i64::MAX));
-            let is_now = ahead(first_run) > 0 && ahead(first_run.max(made)) <= Self::MOST_MINUTES + 1;
+            let is_now = (1..=Self::MOST_MINUTES + 1).contains(&ahead(first_run))
+                && message.round <= now_ms().unsigned_abs() + MOST_MS_AHEAD;
             is_now.then_some(()).ok_or(BackupError::NotNow(first_run))
         };
         check_the_clock()?;
         let base = proposal.base.as_ref().map(|base| base.verify(&self.charter, QUORUM));
         let base = base.transpose().map_err(|_| BackupError::OtherProposal)?;
-        pledge.check(&self.charter, message.round, base.map(|base| base.round))?;
         let under = |proposal| self.charter.under(proposal).ok_or(BackupError::OtherProposal);
         let (before, restored) = (base.map_or(Ok(self.charter.clone()), under)?, under(message)?);
-        let (point, backups) = self.backups_for(&before, &restored)?;
+        let base_round = base.filter(|_| !before.is_certified()).map(|base| base.round);
+        pledge.check(&self.charter, message.round, base_round)?;
+        let point = proposed_point(&before, &restored)?;
+        let backups = self.backups_of(point, &pledge.charter(&self.charter))?;
 
         let check = |backup: &'_ Folder| {
             let state = backup.state(&point)?.restored(&restored).ok_or(BackupError::OtherProposal)?;
@@ -210,22 +214,12 @@ impl Restore {
         failure.filter(|_| points.is_empty()).map_or(Ok(points), Err)
     }
 
-    /// Fails unless this operator would have gone from the one charter to the other too, but for the time.
-    fn backups_for(
-        &self,
-        before: &Charter,
-        restored: &Charter,
-    ) -> Result<(RestorePoint, Vec<&Folder>), BackupError> {
-        let proposal = &restored.enactments().last().ok_or(BackupError::OtherProposal)?.message;
-        let proposed = proposal.restores.0.ok_or(BackupError::OtherProposal)?;
-        if *proposal != log::restoration(before, proposed, proposal.open_run)
-            || proposal.open_run < least_first_run(before, proposed)
-        {
-            return Err(BackupError::OtherProposal);
-        }
-        let points = self.points(before)?;
+    /// Fails if this operator knows a later point. Only what it has itself started, and so has in its `charter`, gives a run
+    /// up: liars can finish any dropped proposal, and make it the base of theirs.
+    fn backups_of(&self, proposed: RestorePoint, charter: &Charter) -> Result<Vec<&Folder>, BackupError> {
+        let points = self.points(charter)?;
         let own = Folder(self.dir.data(Data::Point));
-        let on_disk = own.point().ok().and_then(|point| Some((&own, *point.check(before).ok()?)));
+        let on_disk = own.point().ok().and_then(|point| Some((&own, *point.check(charter).ok()?)));
         let ages = Vec::from_iter(
             points.iter().copied().chain(on_disk).map(|(folder, point)| (age_of(folder, point), point)),
         );
@@ -234,7 +228,7 @@ impl Restore {
         if let Some((known, _)) = ages.iter().map(|it| it.0).max().filter(is_later) {
             return Err(BackupError::NotTheNewest { proposed: proposed.run, known });
         }
-        Ok((proposed, points.into_iter().filter(|it| it.1 == proposed).map(|it| it.0).collect()))
+        Ok(points.into_iter().filter(|it| it.1 == proposed).map(|it| it.0).collect())
     }
 
     fn install_files(&self, backup: &Folder, blobs: &[Digest], packs: &[Pack]) -> Result<(), BackupError> {
@@ -270,6 +264,17 @@ impl Restore {
         check_the_clock()?;
         Ok(block_on(log::found(&store)).map_err(ServerError::from)?)
     }
+}
+
+/// Fails unless this operator would have gone from the one charter to the other too, but for the time.
+fn proposed_point(before: &Charter, restored: &Charter) -> Result<RestorePoint, BackupError> {
+    let proposal = &restored.enactments().last().ok_or(BackupError::OtherProposal)?.message;
+    let is_ours = |&point: &RestorePoint| {
+        *proposal == log::restoration(before, point, proposal.open_run)
+            && proposal.open_run >= least_first_run(before, point)
+            && before.gaps().all(|gap| !gap.contains(point.run))
+    };
+    proposal.restores.0.filter(is_ours).ok_or(BackupError::OtherProposal)
 }
 
 /// Firms may know the numbers of an earlier restoration, even if that had no run.
