@@ -31,7 +31,7 @@ Call a proposal *finished* if five have signed, and *decided* if its log has a f
 | Claim | Argument |
 |---|---|
 | Whatever is certified is in a decided proposal. | Three signers of the enactment are honest. Each has applied a block, or taken a snapshot from beyond one, whose state has that restoration. Only servers with the certificate list snapshots. |
-| If *P* is decided, three honest operators have started it. | Its first final block has three honest votes. Only a start puts an honest server under an uncertified charter. |
+| If *P* is decided, three honest operators have started it. | Its first final block has three honest votes, which name its restoration, and that names its round. Only a start puts an honest server under an uncertified charter. |
 | Two finished proposals have different rounds. | They share an honest signer. |
 | Every finished proposal of a later round extends *P*. | Take the first, *Q*, that does not. One of those three has signed it. It did so after it had started *P*, since it starts only its last signature. Its lock was then *P* or a later finished one, so *Q* extends a finished one whose round is from *P*'s up to its own. That extends *P*, by the choice of *Q*. If a certificate had released the lock, *Q* extends that, and that agrees with *P* by the same induction. |
 | So no two rivals are certified. | Both would be in decided proposals, and the later extends the earlier. |
@@ -52,10 +52,11 @@ or if an operator starts what it has left.
 
 ## The review
 
-Another model attacked the first draft. The lock held, and five things around it did not.
+Another model attacked the first draft. It played each of these on real servers, but the last.
 
 | Fault | Fix |
 |---|---|
+| One restoration could be proposed in two rounds. Starts of both added up in one log, while the earlier lock was released, and **two rivals were certified.** We had rejected an option for just this, and our model gave each proposal its own restoration. | A restoration names its round. |
 | Liars finished a dropped proposal, and made it the base of a later one. Its gap hid every later backup from the check. | The check goes by the signer's own pledge. |
 | A known restoration at the *end* of the list had its deadline checked, while another was installed. | Only a known beginning is skipped. |
 | A round could be two days ahead. One operator with that and another with a lock refused each other for as long. | Five minutes. |
@@ -67,6 +68,8 @@ Another model attacked the first draft. The lock held, and five things around it
 - One more start of the five servers, a second or two after their first block.
 - The other two wait for the certificate, so five *signers* must run. A sixth and a seventh may now sign too. Before, those could not vote until five had readmitted them either.
 - Liars who vote and never certify force a second proposal, as those who sign and never vote do.
+- If one of the five has started from an older backup than another has, the later runs are lost.
+- An operator that has signed with a clock far ahead can sign no other proposal until that time. It counts as faulty, or removes its pledge.
 - An operator who has started cannot give up. If the others go back to the old log, its server is out until their next amendment.
 
 ## Options that we rejected

@@ -85,6 +85,12 @@ impl RunId {
 }
 
 impl Enactment {
+    /// A restoration as it is proposed in `round`. Its log is named by its hash, so votes of two rounds never add up.
+    pub fn in_round(mut self, round: u64) -> Self {
+        self.block.1 = Digest::of("gridlock v4 round of a restoration", &(self.restores.0, round));
+        self
+    }
+
     /// What it skips, if it is a restoration.
     pub fn gap(&self) -> Option<Gap> {
         self.restores.0.map(|point| Gap { after: point.run, before: self.open_run })
@@ -109,8 +115,10 @@ impl Charter {
     /// follow from it.
     pub fn under(&self, proposal: &RestoreProposal) -> Option<Self> {
         let is_known = |it: &&Enactment| self.enactments.iter().any(|known| known.message == **it);
+        proposal.restorations.last().filter(|&last| *last == last.clone().in_round(proposal.round))?;
         proposal.restorations.iter().skip_while(is_known).try_fold(self.clone(), |mut charter, next| {
-            let follows = *next == charter.restoration(next.restores.0?, next.open_run, next.block.0);
+            let ours = charter.restoration(next.restores.0?, next.open_run, next.block.0);
+            let follows = *next == Enactment { block: next.block, ..ours };
             charter.enactments.push(Endorsed::new(next.clone()));
             follows.then_some(charter)
         })

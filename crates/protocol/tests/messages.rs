@@ -614,17 +614,19 @@ fn point(run: u64) -> RestorePoint {
 fn a_proposal_is_no_certificate_and_its_last_restoration_is_the_one_that_it_makes() {
     use gridlock_protocol::{RestoreProposal, Succession};
     let of = |restorations| RestoreProposal { round: 1, restorations };
-    let first = restoration(1..=5);
+    let first = endorsed(restoration(1..=5).message.in_round(1), 1..=5);
+    assert_eq!(charter().under(&RestoreProposal { round: 2, ..of(vec![first.message.clone()]) }), None);
     let signatures = endorsed(of(vec![first.message.clone()]), 1..=5).signatures;
     assert_eq!(charter().follow(&Endorsed { signatures, ..first.clone() }), Err(Invalid::Signature));
 
     let restored = charter().follow(&first).unwrap();
-    let next = restored.restoration(point(4), RunId(200), 2);
+    let next = restored.restoration(point(4), RunId(200), 2).in_round(1);
     let proposed = restored.under(&of(vec![first.message.clone(), next.clone()])).unwrap();
     assert!(!proposed.is_certified() && proposed.certified() == restored);
     assert_eq!(restored.under(&of(vec![next, first.message])), None);
 
-    let rival = charter().under(&of(vec![charter().restoration(point(3), RunId(100), 1)])).unwrap();
+    let rival =
+        charter().under(&of(vec![charter().restoration(point(3), RunId(100), 1).in_round(1)])).unwrap();
     let compared = [&restored, &charter(), &proposed, &rival].map(|other| restored.compare(other));
     assert_eq!(compared, [Succession::Same, Succession::Ahead, Succession::Behind, Succession::Forked]);
 }

@@ -3,6 +3,8 @@
 //! Each honest operator has a real [`Pledge`]. It may sign, start, give up and learn of certificates in any order, and
 //! no deadline stops it. A start counts as all the votes that its server could cast, so three of them decide.
 
+use std::collections::BTreeSet;
+
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{
     Charter, Digest, Endorsed, Limits, QUORUM, RestorePoint, RestoreProposal, RunId, SERVERS, Schedule,
@@ -80,14 +82,17 @@ impl Restores {
     fn new(plan: Plan, flaw: Option<Flaw>) -> Self {
         let founded = fixtures::charter(Schedule::on_request(), Limits::default());
         let mut model = Self { plan, flaw, founded, proposals: Vec::new(), nodes: Vec::new() };
-        for (first_run, (round, base)) in (100..).map(RunId).zip(plan) {
-            let before = model.charter(base);
-            let last =
-                before.restoration(RestorePoint { run: RunId(1), state: Digest([0; 32]) }, first_run, 1);
+        // The first and the last may differ only in their rounds.
+        for (first_run, (round, base)) in [100, 101, 100].map(RunId).into_iter().zip(plan) {
+            let (before, point) =
+                (model.charter(base), RestorePoint { run: RunId(1), state: Digest([0; 32]) });
+            let last = before.restoration(point, first_run, 1).in_round(round);
             let charter = before.follow(&fixtures::endorsed(before, last, &ServerId::ALL)).unwrap();
             let restorations = charter.enactments().iter().map(|it| it.message.clone()).collect();
             model.proposals.push((Endorsed::new(RestoreProposal { round, restorations }), charter));
         }
+        let logs = BTreeSet::from_iter(model.proposals.iter().map(|it| it.1.log_id()));
+        assert_eq!(logs.len(), PROPOSALS, "starts are counted by proposal, so each needs a log of its own");
         let mut pledges = vec![Pledge::default()];
         while let Some(pledge) = pledges.get(model.nodes.len()).cloned() {
             let mut place_of = |next: Pledge| {

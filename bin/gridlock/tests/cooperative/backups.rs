@@ -92,6 +92,17 @@ fn a_backup_has_the_newest_run_and_keys_although_a_snapshot_has_skipped_them() {
     let made = workdir.run(&format!("firm init --dir new-A --id A {CHARTER}")).unwrap();
     workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
     workdir.as_operators("suspend --id B");
+    // Alone, a server goes through all three points again, and gets no signature on any.
+    until_status(&workdir, |servers| servers[..6].iter().all(|it| it["status"]["health"] == "Serving"));
+    back_up(2, "alone").unwrap();
+    cluster.kill(&ServerId::ALL);
+    cluster.start(ServerId::ALL[1]).unwrap();
+    until_status(&workdir, |servers| servers[1]["status"]["published"] == 1);
+    assert_eq!(back_up(2, "alone").unwrap()["run"], 1);
+    ServerId::ALL[..6]
+        .iter()
+        .filter(|&&it| !cluster.is_running(it))
+        .for_each(|&it| cluster.start(it).unwrap());
     tokio::runtime::Runtime::new().unwrap().block_on(crate::upgrade::outgrow_the_blocks(&cluster, 0..54_000));
     cluster.start_all().unwrap();
     assert_eq!(back_up(7, "newest").unwrap()["run"], 1);
@@ -107,6 +118,7 @@ fn a_backup_has_the_newest_run_and_keys_although_a_snapshot_has_skipped_them() {
         }
     }
     ServerId::ALL[..5].iter().for_each(|&server| cluster.start(server).unwrap());
+    until_status(&workdir, |servers| servers[..5].iter().all(|it| it["status"]["health"] == "Serving"));
     workdir.run("firm recover --dir new-A").unwrap();
     assert_eq!(workdir.error_of("firm recover --dir A"), "not_enrolled");
     assert_eq!(workdir.run("firm send --dir B").unwrap()["is_suspended"], true);

@@ -43,7 +43,7 @@ pub(in crate::process) async fn keep_points(node: Node, dir: ServerDir) {
         };
         let next = tokio::select! {
             biased;
-            () = unkept.when(Option::is_some) => unkept.update(Option::take),
+            () = until_one_is_due(&node.core, last) => unkept.update(Option::take),
             () = gather => None,
             (run, state) = fetch_skipped(&node, skipped, last) => Some(UnkeptPoint::Made(run, state)),
         };
@@ -60,6 +60,21 @@ pub(in crate::process) async fn keep_points(node: Node, dir: ServerDir) {
             }
             _ => {}
         }
+    }
+}
+
+/// A start goes through the earlier points of the `last` one's run again. None may replace it, since there may be no peers
+/// left to sign. So a further point of that run waits until the server has caught up.
+async fn until_one_is_due(core: &Core, last: Option<RestorePoint>) {
+    let unkept = &core.replica.unkept_point;
+    let is_of_that_run = |it: &UnkeptPoint| matches!(it, UnkeptPoint::Made(run, _) if last.is_some_and(|last| last.run == *run));
+    let caught_up = async {
+        core.log.readmitted().await;
+        unkept.when(Option::is_some).await;
+    };
+    tokio::select! {
+        () = unkept.when(|point| point.as_ref().is_some_and(|it| !is_of_that_run(it))) => {}
+        () = caught_up => {}
     }
 }
 

@@ -83,10 +83,11 @@ impl Restore {
         let charter = pledge.charter(&self.charter);
         let point = self.points(&charter)?.first().ok_or(BackupError::NoPoint)?.1;
         let first_run = RunId(RunId::of_minute(now_ms).0 + minutes).max(least_first_run(&charter, point));
-        let open = charter.enactments().iter().skip(self.charter.enactments().len());
-        let restorations =
-            open.map(|it| it.message.clone()).chain([log::restoration(&charter, point, first_run)]);
         let round = pledge.next_round().max(now_ms.unsigned_abs());
+        let open = charter.enactments().iter().skip(self.charter.enactments().len());
+        let restorations = open
+            .map(|it| it.message.clone())
+            .chain([log::restoration(&charter, point, first_run).in_round(round)]);
         let signed = Endorsed::new(RestoreProposal { round, restorations: restorations.collect() });
         Ok(Proposal { signed, base: pledge.lock(&self.charter).cloned() })
     }
@@ -173,7 +174,7 @@ impl Restore {
         let (before, restored) = (base.map_or(Ok(self.charter.clone()), under)?, under(message)?);
         let base_round = base.filter(|_| !before.is_certified()).map(|base| base.round);
         pledge.check(&self.charter, message.round, base_round)?;
-        let point = proposed_point(&before, &restored)?;
+        let point = proposed_point(&before, &restored, message.round)?;
         let backups = self.backups_of(point, &pledge.charter(&self.charter))?;
 
         let check = |backup: &'_ Folder| {
@@ -267,10 +268,10 @@ impl Restore {
 }
 
 /// Fails unless this operator would have gone from the one charter to the other too, but for the time.
-fn proposed_point(before: &Charter, restored: &Charter) -> Result<RestorePoint, BackupError> {
+fn proposed_point(before: &Charter, restored: &Charter, round: u64) -> Result<RestorePoint, BackupError> {
     let proposal = &restored.enactments().last().ok_or(BackupError::OtherProposal)?.message;
     let is_ours = |&point: &RestorePoint| {
-        *proposal == log::restoration(before, point, proposal.open_run)
+        *proposal == log::restoration(before, point, proposal.open_run).in_round(round)
             && proposal.open_run >= least_first_run(before, point)
             && before.gaps().all(|gap| !gap.contains(point.run))
     };
