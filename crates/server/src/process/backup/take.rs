@@ -87,11 +87,15 @@ impl ServerDir {
 
         backup.retain(BLOBS, blobs.into_iter().chain([point.message.state]))?;
         backup.retain(BOOKS, packs.iter().map(Pack::name))?;
-        let mut servers_with_roots = 0;
+        let mut lengths = Vec::new();
         for [on_server, in_backup] in roots::folders(&charter, self.key()?.public(), &runs.0, backup) {
             roots::mirror(&on_server, &in_backup, run)?;
-            servers_with_roots += usize::from(in_backup.join(run.to_string()).exists());
+            lengths.push(in_backup.join(run.to_string()).metadata().map_or(0, |file| file.len()));
         }
+        // Roots are stored a few thousand at a time, and a run without firms has none.
+        let has_firms = state.runs().published().get(&run).is_some_and(|it| it.outcome.publication.firms > 0);
+        let whole = lengths.iter().copied().fold(has_firms.into(), u64::max);
+        let servers_with_roots = lengths.iter().filter(|&&length| length == whole).count();
         match published.filter(|&published| published > run) {
             Some(published) => Err(BackupError::Behind { run, published }),
             None if servers_with_roots < QUORUM => Err(BackupError::LacksRoots(run)),
