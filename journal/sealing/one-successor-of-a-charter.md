@@ -65,7 +65,7 @@ Another model attacked the first draft. It played each of these on real servers,
 
 ## What it costs
 
-- One more start of the five servers, a second or two after their first block.
+- One more start of the five servers. With the other two down, they served after 8.4 s, of which that start took 4.
 - The other two wait for the certificate, so five *signers* must run. A sixth and a seventh may now sign too. Before, those could not vote until five had readmitted them either.
 - Liars who vote and never certify force a second proposal, as those who sign and never vote do.
 - If one of the five has started from an older backup than another has, the later runs are lost.
