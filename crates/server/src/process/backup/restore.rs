@@ -178,9 +178,10 @@ impl Restore {
         let backups = self.backups_of(point, &pledge.charter(&self.charter))?;
 
         let check = |backup: &'_ Folder| {
-            let state = backup.state(&point)?.restored(&restored).ok_or(BackupError::OtherProposal)?;
-            let (blobs, packs) =
-                (blobs_of_results(state.runs(), |it| backup.read_blob(it))?, Pack::all_of(&state));
+            let at_the_point = backup.state(&point)?;
+            let packs = Pack::all_of(&at_the_point);
+            let state = at_the_point.restored(&restored).ok_or(BackupError::OtherProposal)?;
+            let blobs = blobs_of_results(state.runs(), |it| backup.read_blob(it))?;
             blobs.iter().try_for_each(|&blob| backup.check_blob(blob))?;
             packs.iter().try_for_each(|pack| backup.check_pack(pack))?;
             Ok::<_, BackupError>((backup.clone(), state, blobs, packs))
@@ -190,7 +191,7 @@ impl Restore {
             backups.iter().fold(lacking, |intact, backup| intact.or_else(|_| check(backup)))?;
 
         self.dir.set_all_aside()?;
-        self.install_files(&backup, &blobs, &packs)?;
+        self.install_files(&backup, &state, &blobs, &packs)?;
         let runs = self.dir.data(Data::Runs);
         for [on_server, in_backup] in roots::folders(&self.charter, self.dir.key()?.public(), &runs, &backup)
         {
@@ -232,7 +233,13 @@ impl Restore {
         Ok(points.into_iter().filter(|it| it.1 == proposed).map(|it| it.0).collect())
     }
 
-    fn install_files(&self, backup: &Folder, blobs: &[Digest], packs: &[Pack]) -> Result<(), BackupError> {
+    fn install_files(
+        &self,
+        backup: &Folder,
+        state: &State,
+        blobs: &[Digest],
+        packs: &[Pack],
+    ) -> Result<(), BackupError> {
         let runs = Folder(self.dir.data(Data::Runs));
         blobs.iter().try_for_each(|&blob| runs.take_blob(backup, blob))?;
         let store = self.dir.open_books().map_err(ServerError::from)?;
@@ -240,6 +247,9 @@ impl Restore {
         let (mut batch, mut bytes) = (Batch::default(), 0);
         for pack in packs {
             backup.read_pack(pack, |key, contents| {
+                if state.firm(key.0).ok().and_then(|firm| firm.book(key.1)).is_none() {
+                    return Ok(());
+                }
                 bytes += contents.len();
                 batch.0.push((Record::Contents.of(key), Some(contents)));
                 if bytes >= BATCH_BYTES {
