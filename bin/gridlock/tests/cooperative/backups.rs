@@ -120,8 +120,8 @@ fn a_backup_has_the_newest_run_and_keys_although_a_snapshot_has_skipped_them() {
     ServerId::ALL[..5].iter().for_each(|&server| cluster.start(server).unwrap());
     until_status(&workdir, |servers| servers[..5].iter().all(|it| it["status"]["health"] == "Serving"));
     workdir.run("firm recover --dir new-A").unwrap();
-    assert_eq!(workdir.error_of("firm recover --dir A"), "not_enrolled");
-    assert_eq!(workdir.run("firm send --dir B").unwrap()["is_suspended"], true);
+    assert_eq!(workdir.error_of("firm recover --dir A"), "wrong_key");
+    assert_eq!(workdir.send("B", "receivable,a,1,100.00", "").unwrap()["is_suspended"], true);
 }
 
 #[test]
