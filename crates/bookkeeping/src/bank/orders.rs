@@ -46,6 +46,11 @@ impl Payee {
         }
         all.retain(|it| !self.accounts.contains(it));
         self.other_accounts = all;
+        for (own, others) in [(&mut self.reference, &other.reference), (&mut self.payer, &other.payer)] {
+            if own.is_empty() {
+                own.clone_from(others);
+            }
+        }
     }
 
     pub(crate) fn of(seller: &Clues, buyer: &Clues) -> Self {
