@@ -44,8 +44,9 @@ class Paying(TwoFirms):
         new("account.payment", journal=journal, party=self.baker.mill, kind="payable", line=line, amount=line.credit)
         self.assertEqual(self.connect(self.both), [])
         self.assertEqual(self.night(), 0)
-        baker = self.firm(BAKER)
+        # One bill with its amount would be a person's word on it.
+        table = [dict(counterparty=MILL, number=number, amount_cents=cents) for number, cents in (("debit-1", 100), ("ordered-2", 200))]
         with self.assertRaises(gridlock.Error) as refused:
-            baker.pay([dict(counterparty=MILL, number="debit-1", amount_cents=100)], 0)
-        self.assertEqual(refused.exception.report["bills"][0]["code"], "direct_debit")
-        self.assertEqual(baker.pay([dict(counterparty=MILL, number="ordered-2", amount_cents=200)], 0)["pay_cents"], 200)
+            self.firm(BAKER).pay(table, 0)
+        verdicts = {it["number"]: it.get("code") or it["pay_cents"] for it in refused.exception.report["bills"]}
+        self.assertEqual(verdicts, {"debit-1": "direct_debit", "ordered-2": 200})
