@@ -598,6 +598,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A debt was paid under two numbers](a-debt-was-paid-under-two-numbers.md)
 - [Payments went by old files](payments-went-by-old-files.md)
 - [A part payment or a part credit was taken for all of its bill](a-part-payment-was-taken-for-all.md)
+- [An export that was sent twice showed a false refund](a-repeated-export-showed-a-false-refund.md)
 - [A paused run blocked every payment](a-paused-run-blocked-every-payment.md) (partly open)
 
 ## The record of payments

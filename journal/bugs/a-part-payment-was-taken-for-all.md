@@ -2,7 +2,7 @@
 
 **Found by** a model, testing 63808975.
 
-**How it showed.** 400.00 were paid on an e-invoice of 1,000.00. It counted as paid, and no run named the rest. The advised `confirm` then made all 1,000.00 open again. A part credit hid its invoice likewise. Confirming 0 called a bill set off, with no way back.
+**How it showed.** 400.00 were paid on an e-invoice of 1,000.00. It counted as paid, and no run named the rest. The advised `confirm` then made all 1,000.00 open again. A part credit hid its invoice likewise, and so did a row that paid a part under the bill's own number. Confirming 0 called a bill set off, with no way back.
 
 **Cause.** Any evidence that named a bill was final, and only notes needed an amount.
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use gridlock_book::{Side, normalise_firm_id, normalise_number};
+use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 
 use crate::number::run_named;
 use crate::record::{Kind, Parties, Record};
@@ -60,6 +60,21 @@ pub(crate) fn is_credit(record: &Record) -> bool {
         Kind::Correction | Kind::Excluded(_) => false,
     };
     is_a_credit && record.amount_cents != 0
+}
+
+/// The invoices that credits under their own numbers cover only in part, each with the most that one file has of those.
+pub(crate) fn short_of(credits: &[Credit], left_out: &[Item]) -> Vec<(Invoice, u64)> {
+    let mut by_file = HashMap::<_, HashMap<usize, u64>>::new();
+    for it in credits.iter().filter(|_| !left_out.is_empty()) {
+        let identity = (it.side, it.counterparty.clone(), it.number.clone());
+        let sum = by_file.entry(identity).or_default().entry(it.file).or_default();
+        *sum = sum.saturating_add(it.cents);
+    }
+    let lowered = |Item { invoice, .. }: &Item| {
+        let cents = *by_file.get(&crate::record::identity(invoice))?.values().max()?;
+        (cents < invoice.amount_cents).then(|| (invoice.clone(), cents))
+    };
+    left_out.iter().filter_map(lowered).collect()
 }
 
 /// What is left of the credits beyond the invoices with their own numbers, which are left out. A credit that

@@ -64,6 +64,8 @@ pub struct Import {
     pub contradicted: Vec<Item>,
     /// For each file's place, the side, the firm's id or name, and the number of each of its rows that is no item.
     pub other_rows: BTreeSet<(usize, Side, String, String)>,
+    /// Those of the contradicted whose credits under their own numbers are for less, with the sum of these.
+    pub lowered: Vec<(Invoice, u64)>,
     /// The open bills that are no items, such as those of non-members.
     pub outside: Vec<OutsideBill>,
     /// For each file's place, the accounts of which a row was read by a guess, or not at all. Their balance is no fact.

@@ -312,3 +312,44 @@ fn a_run_that_is_paused_for_days_sets_off_no_bill_that_has_fallen_due() {
     a.publish_all();
     assert_eq!(a.bills_set_off(), 0, "known bug: a paused run sets off a bill that has fallen due");
 }
+
+#[test]
+fn a_bill_of_which_a_row_under_its_own_number_pays_a_part_is_named() {
+    for (euros, named) in [(400, "41:needs_amount"), (1000, "")] {
+        let a = Desk::new();
+        a.issue("41=1000");
+        a.export("open.csv", &format!("41=-{euros} >C/5=1"));
+        a.run("send inbox open.csv");
+        assert_eq!(run_by(&a, 0), ["", named]);
+
+        let a = Desk::new();
+        a.send(&format!("41=1000 41=-{euros} >C/5=1"));
+        assert_eq!(run_by(&a, 0), ["", &named.replace("needs_amount", "contradicted")]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a firm with only e-invoices is shown no refund")]
+fn an_einvoice_that_is_set_off_and_paid_in_full_shows_its_refund() {
+    let a = Desk::new().with_a_sale();
+    a.issue("8770=1000");
+    a.run("send inbox");
+    a.night("8770=300");
+    write_payment(&a, "inbox/bank.xml", 1000, "Invoice 8770");
+    let refund = a.run("send inbox")["refunds"][0]["amount_cents"].as_u64();
+    assert_eq!(refund, Some(30_000), "known bug: a firm with only e-invoices is shown no refund");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a paid debt that is billed anew at another amount is paid again")]
+fn a_paid_bill_that_gives_way_to_another_of_its_date_is_not_paid_again() {
+    let a = Desk::new();
+    a.send(&format!("1=70@{}", a.date(0)));
+    a.run(&due_by(&a, 0));
+    a.send(&format!("1A=69@{}", a.date(0)));
+    assert_eq!(
+        run_by(&a, 1)[0],
+        "",
+        "known bug: a paid debt that is billed anew at another amount is paid again"
+    );
+}

@@ -490,6 +490,7 @@ impl From<Files> for rules::Files {
             evidence: old.evidence.into_iter().map(Into::into).collect(),
             closed: old.closed,
             respelled: old.respelled,
+            lowered: BTreeMap::new(),
             has_a_booking_row: old.has_a_booking_row,
             outside_due: None,
         }

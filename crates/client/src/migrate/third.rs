@@ -488,6 +488,7 @@ impl From<Files> for rules::Files {
             collected: BTreeSet::new(),
             transfers: BTreeSet::new(),
             accounts: BTreeSet::new(),
+            lowered: BTreeMap::new(),
             has_a_booking_row: files.has_a_booking_row.0.unwrap_or(false),
             outside_due: None,
         }

@@ -115,7 +115,9 @@ pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
 ///
 /// The amounts have no say in it. What seems to contradict a run is a guess, which may stop an offer but explains no refund.
 pub(super) fn note_what_may_be_booked(sheet: &mut Sheet, files: &Files) {
-    let most = |file: &ExportFile| if files.booked.is_some() { file.basis } else { file.latest_basis };
+    let most = |file: &ExportFile| {
+        files.booked.map_or(file.latest_basis, |run| run.min(file.latest_basis).max(file.basis))
+    };
     if files.extent != Extent::Addition {
         sheet.may_be_booked = sheet.exports.iter().map(most).max().unwrap_or_default();
     }

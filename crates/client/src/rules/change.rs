@@ -1,6 +1,6 @@
 //! What a firm can ask of its sheet, and why that may be rejected.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::{
     Day, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id, normalise_number,
@@ -210,6 +210,8 @@ pub struct Files {
     pub evidence: Vec<Evidence>,
     /// The invoices that a table's row shows as paid or cancelled.
     pub closed: Vec<Key>,
+    /// Those of them that it only lowers, and by how much.
+    pub lowered: BTreeMap<Key, u64>,
     /// Each [number](Key::number) that was read without its label, and the one that release f74d5809 read there.
     pub respelled: BTreeSet<(u64, u64)>,
     /// The ledger itself says what is `booked`, by a row.

@@ -75,12 +75,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
         let is_closed_by_it = |row: &&mut Row| {
             row.exported.map_or(row.einvoice.is_some(), |it| it.cents == 0 && row.invoice.is_some())
         };
-        sheet
-            .rows
-            .get_mut(key)
-            .filter(is_closed_by_it)
-            .into_iter()
-            .for_each(|row| row.close(Closed::Paid, facts));
+        let Some(row) = sheet.rows.get_mut(key).filter(is_closed_by_it) else { continue };
+        let is_a_part =
+            files.lowered.get(key).is_some_and(|&cents| Some(cents.into()) < row.line(key, facts));
+        row.close(if is_a_part { Closed::PartPaid } else { Closed::Paid }, facts);
     }
     let is_whole = files.extent != Extent::Addition;
     // The ledger speaks for what goes if it has that account, or is all that is given.

@@ -183,8 +183,7 @@ fn an_earlier_export_of_the_same_day_is_refused_after_an_upgrade() {
 
 /// See `journal/checks/the-last-search-of-firms.md`.
 #[test]
-#[should_panic(expected = "known bug: an old export")]
 fn an_old_export_does_no_more_the_second_time_after_an_upgrade() {
     let fault = play(Scene { upgrade: true, ..CAREFUL }, 16_284).err().map(|it| it.fault);
-    assert_ne!(fault, Some(Fault::ChangedByRepeating), "known bug: an old export changes more if repeated");
+    assert_eq!(fault, None);
 }
