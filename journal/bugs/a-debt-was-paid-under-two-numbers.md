@@ -6,7 +6,7 @@
 
 **Cause.** Twins that all came together raised no doubt, which relied on the partner's match. A number that had left the ledger was no twin.
 
-**Fix.** A paid row stays a twin. A new number always waits if it has the amount and the date of a paid one that has gone, or of one that only the other kind of file has.
+**Fix.** A paid row stays a twin. A new number always waits if it has the amount and the date of a paid one that has gone, or of one within five days that only the other kind of file has.
 
 **Tests.** `a_row_and_an_einvoice_that_may_be_one_debt_are_paid_once`, `a_paid_bill_that_returns_under_another_number_waits_even_if_its_amount_recurs` and `a_bill_of_a_payment_run_that_is_renumbered_is_in_no_second_run`.
 

@@ -5,7 +5,7 @@ use gridlock_book::{Day, Side};
 use gridlock_bookkeeping::{Import, Item, OutsideBill, Problem, Severity, one_line};
 use gridlock_client::BillToPay;
 use gridlock_client::rules::{Change, Files, NoFigure};
-use gridlock_protocol::day_of;
+use gridlock_protocol::{Digest, day_of};
 
 use crate::failure::Failure;
 use crate::reading::{self, Given};
@@ -82,6 +82,12 @@ pub fn bills_in(import: &Import) -> Result<Vec<(BillToPay, &str)>> {
     let has_errors = import.count(Severity::Error) > 0;
     ensure!(has_errors || !bills.is_empty(), Failure::new("no_invoices", "those files have no bill to pay"));
     Ok(bills)
+}
+
+/// See [`Sheet::outside_digest`](gridlock_client::rules::Sheet::outside_digest).
+pub fn digest(bills: &[OutsideBill]) -> u32 {
+    let hash = |it| reading::short(Digest::of("gridlock v5 outside bill", it)) as u32;
+    bills.iter().map(hash).fold(0, u32::wrapping_add)
 }
 
 /// One without any date counts as due.

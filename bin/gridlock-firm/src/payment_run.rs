@@ -233,8 +233,7 @@ impl Plan {
             );
         }
         sentences.extend(file.is_some().then(|| format!("Its file has {}.", count(in_file, "transfer"))));
-        let is_owed =
-            |it: &&Value| !["set_off", "credited", "direct_debit"].iter().any(|code| it["code"] == *code);
+        let is_owed = |it: &&Value| !["set_off", "credited"].iter().any(|code| it["code"] == *code);
         let why_no_file = match left_out.iter().find(is_owed) {
             Some(_) => "no file was made, and what is left out may still be owed",
             None => "nothing is left to pay, so no file was written",
@@ -431,9 +430,10 @@ fn outside_bills(session: &Session, sheet: &Sheet, day: Day) -> Vec<Value> {
         return Vec::new();
     }
     let mut due = session.taken().outside;
+    let is_the_latest = crate::bills::digest(&due) == sheet.outside_digest;
     due.retain(|it| due_day(it) <= day);
-    if due.is_empty() {
-        let message = "Left out: bills that take no part, such as those of non-members. They were sent from another computer, which can name them. Pay them as usual.";
+    if !is_the_latest {
+        let message = "Left out: bills that take no part, such as those of non-members. The computer that last sent your files can name them.";
         return vec![json!({"code": "not_in_the_book", "message": message})];
     }
     let mut named = HashSet::new();
@@ -444,7 +444,7 @@ fn outside_bills(session: &Session, sheet: &Sheet, day: Day) -> Vec<Value> {
         sheet.rows.get(&bill.key()).is_none_or(|row| row.invoice.is_none()) && named.insert(bill.key())
     });
     bills
-        .map(|(bill, code)| omission(&bill, &code, &format!("it takes no part ({code}). Pay it as usual")))
+        .map(|(bill, code)| omission(&bill, &code, &format!("it takes no part ({code}). See whether it is paid, collected or in a proposal, before you pay it as usual")))
         .collect()
 }
 

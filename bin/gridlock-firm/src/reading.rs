@@ -183,6 +183,7 @@ pub fn files_at(
         accounts: crate::payees::accounts_in(&import.payees),
         evidence: all,
         lowered: import.lowered.iter().map(|(invoice, cents)| (Key::of(invoice), *cents)).collect(),
+        outside_digest: crate::bills::digest(&import.outside),
         outside_due: import.outside.iter().map(crate::bills::due_day).min(),
         has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),

@@ -283,6 +283,11 @@ fn a_run_by_the_day_names_the_due_bills_of_non_members() {
     assert_eq!(run_by(&a, 0), ["877=50", ""]);
     assert_eq!(run_by(&a, 7), ["", "5501:not_a_member"]);
     assert_eq!(run_by(&a.another("laptop"), 7), ["", ":not_in_the_book"]);
+    let laptop = a.in_folder("laptop");
+    laptop.run("contact Power --not-a-member");
+    a.write("new.csv", &a.read("open.csv").replace("5501", "5503"));
+    laptop.run("send new.csv");
+    assert_eq!([run_by(&a, 7), run_by(&laptop, 7)], [["", ":not_in_the_book"], ["", "5503:not_a_member"]]);
     export("");
     assert_eq!(run_by(&a, 8), ["", ""]);
 }
@@ -352,4 +357,30 @@ fn a_paid_bill_that_gives_way_to_another_of_its_date_is_not_paid_again() {
         "",
         "known bug: a paid debt that is billed anew at another amount is paid again"
     );
+}
+
+#[test]
+fn an_earlier_payment_does_not_settle_the_rest_that_was_confirmed_after_it() {
+    let a = Desk::new();
+    a.issue("8770=90");
+    write_payment(&a, "inbox/first.xml", 45, "Invoice 8770");
+    a.run("send inbox");
+    a.confirm_open("8770", 45);
+    write_payment(&a, "inbox/second.xml", 15, "Invoice 8770");
+    (0..2).for_each(|_| _ = a.run("send inbox"));
+    assert_eq!(run_by(&a, 0), ["", "8770:needs_amount"]);
+}
+
+#[test]
+fn a_row_that_was_entered_a_day_after_its_einvoice_is_its_twin_and_is_collected_like_it() {
+    for (means, outcome) in [
+        ("", ["9001=333", "RE-9001:needs_amount"]),
+        ("<PaymentMeansCode>59</PaymentMeansCode>", ["", "RE-9001:needs_amount 9001:direct_debit"]),
+    ] {
+        let a = Desk::new();
+        a.export("open.csv", &format!("9001=333@{}", a.date(0)));
+        issue(&a, &format!("RE-9001=333@{}", a.date(-1)), 0, means);
+        a.run("send open.csv inbox");
+        assert_eq!(run_by(&a, 0), outcome);
+    }
 }

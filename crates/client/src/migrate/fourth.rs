@@ -143,6 +143,7 @@ impl From<Sheet> for rules::Sheet {
             contents: old.contents,
             refused: old.refused,
             outside_due: None,
+            outside_digest: 0,
             exported_sides: old.exported_sides,
             listed_sides: old.listed_sides,
             recurring: old.recurring,
@@ -493,6 +494,7 @@ impl From<Files> for rules::Files {
             lowered: BTreeMap::new(),
             has_a_booking_row: old.has_a_booking_row,
             outside_due: None,
+            outside_digest: 0,
         }
     }
 }

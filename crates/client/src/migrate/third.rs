@@ -491,6 +491,7 @@ impl From<Files> for rules::Files {
             lowered: BTreeMap::new(),
             has_a_booking_row: files.has_a_booking_row.0.unwrap_or(false),
             outside_due: None,
+            outside_digest: 0,
         }
     }
 }

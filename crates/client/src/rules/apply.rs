@@ -191,8 +191,12 @@ impl Sheet {
         for key in waiting {
             self.rows.entry(key).and_modify(|row| row.invoice = None);
         }
-        let earlier = self.outside_due.filter(|_| files.extent == Extent::Addition);
-        self.outside_due = earlier.into_iter().chain(files.outside_due).min();
+        if files.extent != Extent::Addition {
+            (self.outside_due, self.outside_digest) = (files.outside_due, files.outside_digest);
+        } else if !files.can_only_close() {
+            self.outside_due = self.outside_due.into_iter().chain(files.outside_due).min();
+            self.outside_digest = self.outside_digest.wrapping_add(files.outside_digest);
+        }
         if files.extent != Extent::Addition {
             self.awaits_files = false;
             self.given_ms = files.given.ms;

@@ -218,6 +218,8 @@ pub struct Files {
     pub has_a_booking_row: bool,
     /// See [`Sheet::outside_due`].
     pub outside_due: Option<Day>,
+    /// See [`Sheet::outside_digest`].
+    pub outside_digest: u32,
 }
 
 /// Something that may have lowered a debt, and that is no part of a list's balance. It can only stop offers.

@@ -112,7 +112,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
             let named = BTreeSet::from_iter(named(sheet, evidence));
             let how = how_it_closes(sheet, evidence, &named, facts);
             for key in named {
-                let is_completed = how == Closed::Paid && sheet.rows[&key].closed == Some(Closed::PartPaid);
+                // An amount that was confirmed since is net of this payment.
+                let row = &sheet.rows[&key];
+                let is_completed =
+                    how == Closed::Paid && row.closed == Some(Closed::PartPaid) && !row.is_confirmed;
                 if new.contains(&key) || is_completed {
                     take_out(sheet, key, evidence, how, files, facts);
                 }

@@ -171,6 +171,8 @@ pub struct Sheet {
     pub refused: Option<Extent>,
     /// When the first bill is due that the files have and the book has not, such as a non-member's.
     pub outside_due: Option<Day>,
+    /// The sum of those bills' hashes. It tells whether a folder's list of them is the latest.
+    pub outside_digest: u32,
     /// Whether any export has had payables, and receivables.
     pub exported_sides: [bool; 2],
     /// Whether the last whole files had a list for each of those, if only by having no row left there.

@@ -14,6 +14,8 @@ use super::{Closed, Doubt, Facts, Files, Key, Row, Sheet, Trace, parse_day};
 
 /// The days from one monthly bill to the next.
 const A_MONTH: RangeInclusive<u16> = 27..=35;
+/// Weekly bills lie further apart.
+const DAYS_TO_ENTER: i16 = 5;
 /// So many amounts that recur are remembered beyond their invoices.
 const MOST_RECURRING: usize = 128;
 
@@ -93,12 +95,21 @@ impl Twins {
             // A ledger's row may lack the date.
             let is_a_double = |&(key, &issued): &(&Key, &Option<Day>)| match kind_of(key) {
                 _ if issued.is_some() && old.contains(&(Kind::Gone, issued)) => true,
-                Kind::EInvoice => [issued, None].iter().any(|&it| others.contains(&(Kind::Row, it))),
-                Kind::Row => old.contains(&(Kind::EInvoice, issued)),
+                Kind::EInvoice => around(issued).chain([None]).any(|it| others.contains(&(Kind::Row, it))),
+                Kind::Row => around(issued).any(|it| old.contains(&(Kind::EInvoice, it))),
                 _ => false,
             };
             let doubles = Vec::from_iter(new.iter().filter(is_a_double).map(|it| *it.0));
             doubles.iter().for_each(|&key| sheet.row(key).doubt(Doubt::BilledAnew));
+            let rows = Vec::from_iter(
+                twins
+                    .iter()
+                    .map(|it| it.0)
+                    .filter(|key| sheet.rows.get(key).is_some_and(|row| Kind::of(row) == Kind::Row)),
+            );
+            if doubles.iter().any(|key| sheet.rows[key].is_collected) {
+                rows.into_iter().for_each(|key| sheet.row(key).is_collected = true);
+            }
             twins.retain(|(key, _)| doubles.binary_search(key).is_err());
             if twins.iter().all(|(key, _)| new.contains_key(key)) {
                 continue;
@@ -144,6 +155,12 @@ impl Sheet {
         self.recurring.extend(amounts);
         self.recurring.drain(..self.recurring.len().saturating_sub(MOST_RECURRING));
     }
+}
+
+/// A ledger may date a bill by the day on which it was entered.
+fn around(day: Option<Day>) -> impl Iterator<Item = Option<Day>> {
+    let near = move |step: i16| day.map(|it| Day(it.0.saturating_add_signed(step)));
+    (-DAYS_TO_ENTER..=DAYS_TO_ENTER).map(near)
 }
 
 fn amount_in(account: Key, cents: u64) -> Trace {
