@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 pub const VERSION: u8 = 4;
 /// Names the circuits of this release. Servers compute together, and resume each other's checkpoints, only if theirs is
 /// the same. A release that can still compute as the last one did keeps it: see `docs/upgrade.md`.
-pub const CIRCUIT: u32 = 4;
+pub const CIRCUIT: u32 = 5;
 /// The version of whatever has nothing in any [`Since`] field.
 pub(crate) const FIRST: u8 = 1;
 

@@ -14,6 +14,7 @@ mod near_ties;
 mod nights;
 mod oblivious;
 mod options;
+mod plugs;
 mod quality;
 mod shapes;
 mod shortfalls;
