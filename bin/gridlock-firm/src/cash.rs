@@ -97,6 +97,7 @@ impl Session {
                 }
             }
             Wish::Leave => {
+                cash.iter().try_for_each(|it| it.check_leaving()).map_err(rejected)?;
                 let may_pay_in = "nothing has changed: a closed run may still add to your deposit. Leave once it is published";
                 let is_quiet = account.into_iter().flat_map(closed_runs).next().is_none();
                 ensure!(is_quiet || own.is_none(), Failure::new("waits_for_run", may_pay_in));

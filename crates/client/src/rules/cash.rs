@@ -281,14 +281,7 @@ impl CashChange {
         }
         let reliable = old.filter(|old| old.basis.is_some());
         match self {
-            Self::Leave => {
-                let mut accounts = reliable.into_iter().flat_map(|it| it.accounts.values());
-                if accounts.any(|it| it.totals.deposit_cents() > 0) {
-                    Err(CashRejection::HasDeposit)
-                } else {
-                    Ok(None)
-                }
-            }
+            Self::Leave => old.map_or(Ok(()), Cash::check_leaving).map(|()| None),
             _ if is_stale => Err(CashRejection::Outdated),
             Self::Accounts { users, posted_through, is_restated } => {
                 if !is_restated && reliable.is_none() {
@@ -319,6 +312,12 @@ impl CashChange {
 }
 
 impl Cash {
+    /// Fails while a user is known to have a deposit.
+    pub fn check_leaving(&self) -> Result<(), CashRejection> {
+        let has_a_deposit = self.accounts.values().any(|it| it.totals.deposit_cents() > 0);
+        if has_a_deposit && self.basis.is_some() { Err(CashRejection::HasDeposit) } else { Ok(()) }
+    }
+
     /// Counts the runs that have been published since, or gives up if one may be unknown.
     pub fn catch_up(&mut self, runs: Runs) {
         let is_whole =
