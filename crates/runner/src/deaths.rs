@@ -14,9 +14,11 @@ use gridlock_platform::clock;
 use gridlock_protocol::{RunId, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::measure::{intervals, memory::MemoryNeed};
+use crate::measure::memory::MemoryNeed;
 
 const FILE: &str = "tries";
+/// As long as the shortest interval between checkpoints.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
 /// After so many in a run, a server asks for one shard on each of its machines.
 const DEATHS_OF_A_STRAIN: u32 = 2;
 /// After so many without a checkpoint between them, it waits.
@@ -31,7 +33,7 @@ struct Cause {
     first_pause: Duration,
 }
 
-const UNKNOWN: Cause = Cause { deaths: 1, first_pause: intervals::LEAST_LENGTH };
+const UNKNOWN: Cause = Cause { deaths: 1, first_pause: FIRST_PAUSE };
 /// The limit was reached, or the forecast is beyond it.
 const LACK_OF_MEMORY: Cause = Cause { deaths: DEATHS_OF_A_STRAIN, first_pause: Duration::from_mins(1) };
 

@@ -163,7 +163,7 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights(release: Release
         assert!(!old.logs().contains(sign_of_a_loss), "{}", old.logs());
     }
 
-    // The bakery's files still have the bill that it withdrew, and the one that a credit note took back.
+    // The bakery's files still have the bill that it withdrew, and one that a credit note has lowered.
     let circles = format!("receivable,{MILL},B-3,2000.00\nreceivable,DE855555555,B-4,2000.00\n");
     fs::write(old.dir.path().join("files/bakery.csv"), read(old.dir.path(), "files/bakery.csv") + &circles)
         .unwrap();
@@ -174,7 +174,10 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights(release: Release
     let listed = read(old.dir.path(), "list.json");
     assert!(listed.contains("B-3") && !listed.contains("M-2"), "{list} {listed} {told:?}");
     old.firm("bakery", "list-for --counterparty DE855555555 --out list.json");
-    assert!(!read(old.dir.path(), "list.json").contains("P-2026-118"));
+    // The note is for a part, so the rest may be listed as owed.
+    let list = json(&read(old.dir.path(), "list.json"));
+    let place = list["invoices"].as_array().unwrap().iter().position(|it| it["number"] == "P-2026-118");
+    assert!(place.is_none_or(|it| list["not_offered"].as_array().unwrap().contains(&json!(it))), "{list:#}");
 
     // This night needs two servers that have copied the old release's files from their peers.
     for server in &ServerId::ALL[..2] {
