@@ -252,7 +252,9 @@ try {
     await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", copied("fresh.toml", currentCharter()))]);
     await page.unlock();
     await page.see("EUR 600.00 set off");
-    assert.equal(await page.text("#enrolment"), "All your invoices have dropped out. Send a new export.");
+    const waiting = `Waiting for your word: 1 invoice. The first: invoice 5 with ${MILL} may have been paid since you last said that it is open: ` +
+      "it was out, is past its due date or pay day, or that was too long ago. If it is open, confirm that under “Held back” on the firm's page.";
+    assert.equal(await page.text("#enrolment"), `All your invoices have dropped out. Send a new export. ${waiting}`);
   });
 
   await step("`firm ui` serves that very file, on its own folder, and no other", async () => {
