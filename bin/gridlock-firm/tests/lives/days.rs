@@ -117,15 +117,20 @@ impl World {
             );
         }
         self.cooperative.close();
+        self.begin_a_day();
+        if !self.chance(self.rates.slow_run) {
+            self.publish();
+        }
+    }
+
+    /// Call it after each close.
+    pub fn begin_a_day(&mut self) {
         self.today += 1;
         // The seconds that commands took would add up to days.
         let morning: Timestamp = format!("{}T09:00:00Z", files::day(self.today)).parse().unwrap();
         let to_go: SignedDuration = morning.duration_since(self.cooperative.now());
         assert!(to_go.abs() < SignedDuration::from_hours(12));
         self.cooperative.pass(to_go);
-        if !self.chance(self.rates.slow_run) {
-            self.publish();
-        }
     }
 
     fn publish(&mut self) {

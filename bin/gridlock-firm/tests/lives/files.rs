@@ -1,8 +1,8 @@
-//! The files that a firm's other software writes: CSV exports, UBL invoices and notes, and camt.053 statements.
+//! The files that a firm's other software writes: CSV exports, UBL invoices and notes, camt.053 statements and pain.001 proposals.
 
 use jiff::{ToSpan, civil::date};
 
-use crate::ledger::{DEBTOR, Debt, Number};
+use crate::ledger::{DEBTOR, Debt, Means, Number};
 
 pub const SIDES: [&str; 2] = ["payable", "receivable"];
 
@@ -17,6 +17,12 @@ pub fn name(firm: usize) -> String {
         "Ka{}n GmbH",
         String::from_iter(firm.to_string().bytes().map(|it| SYLLABLES[usize::from(it - b'0')]))
     )
+}
+
+/// An IBAN.
+pub fn account(firm: usize) -> String {
+    let number = 370_400_440_532_013_000 + firm as u128;
+    format!("DE{:02}{number}", 98 - (number * 1_000_000 + 131_400) % 97)
 }
 
 /// Day 0 is the cooperative's first.
@@ -46,7 +52,16 @@ pub fn export(firm: usize, rows: &str, booked: Option<u64>) -> String {
 }
 
 pub fn invoice(debt: &Debt, (number, cents): (Number, i64)) -> String {
-    let due = format!("<DueDate>{}</DueDate>", day(debt.due));
+    let means = match debt.means {
+        Means::Unsaid => String::new(),
+        Means::Transfer => format!(
+            "<PaymentMeans><PaymentMeansCode>58</PaymentMeansCode><PayeeFinancialAccount><ID>{}</ID>\
+             </PayeeFinancialAccount></PaymentMeans>",
+            account(debt.firms[1])
+        ),
+        Means::Debit => "<PaymentMeans><PaymentMeansCode>59</PaymentMeansCode></PaymentMeans>".into(),
+    };
+    let due = format!("<DueDate>{}</DueDate>{means}", day(debt.due));
     ubl(debt, &number.to_string(), debt.issued, 380, &due, cents)
 }
 
@@ -108,5 +123,24 @@ pub fn statement(entries: &str) -> String {
     format!(
         "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.053.001.02'><BkToCstmrStmt><Stmt>{entries}</Stmt>\
          </BkToCstmrStmt></Document>"
+    )
+}
+
+/// Of a [`proposal`]. Each later transfer has the next line.
+pub const FIRST_TRANSFERS_LINE: u64 = 2;
+
+/// A ledger's pain.001, with a transfer for each supplier, number and amount.
+pub fn proposal(today: i32, transfers: impl Iterator<Item = (usize, Number, i64)>) -> String {
+    let transfer = |(supplier, number, cents)| {
+        format!(
+            "\n<CdtTrfTxInf><Amt><InstdAmt Ccy='EUR'>{}</InstdAmt></Amt><Cdtr><Nm>{}</Nm></Cdtr>\
+             <RmtInf><Ustrd>{number}</Ustrd></RmtInf></CdtTrfTxInf>",
+            money(cents),
+            name(supplier)
+        )
+    };
+    format!(
+        "<Document><CstmrCdtTrfInitn><GrpHdr><MsgId>P{today}</MsgId></GrpHdr><PmtInf>{}</PmtInf></CstmrCdtTrfInitn></Document>",
+        String::from_iter(transfers.map(transfer))
     )
 }

@@ -43,6 +43,15 @@ pub enum Kind {
     Reissue,
 }
 
+/// How an e-invoice asks to be paid.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Means {
+    Unsaid,
+    Transfer,
+    /// Its supplier collects what is left on the day when it is due.
+    Debit,
+}
+
 pub struct Event {
     pub kind: Kind,
     pub day: i32,
@@ -70,10 +79,18 @@ pub struct Told {
     /// Its last word made the debt larger than it was.
     pub is_false: bool,
     listed: BTreeSet<Number>,
+    last_listed: Option<Number>,
     /// Those of the listed that have left the files, and have not been confirmed since.
     left: BTreeSet<Number>,
     /// Likewise those that went through `pay`.
     paid: BTreeSet<Number>,
+}
+
+impl Told {
+    /// Whether its last files have this number.
+    pub fn has(&self, number: Number) -> bool {
+        self.last_listed == Some(number)
+    }
 }
 
 /// What a command says of one debt.
@@ -102,6 +119,7 @@ pub struct Debt {
     pub cents: i64,
     pub issued: i32,
     pub due: i32,
+    pub means: Means,
     pub entered: [i32; 2],
     pub pay_day: i32,
     /// When its debtor was done with it.
@@ -189,6 +207,7 @@ pub fn take(debts: &mut [Debt], Half { debt, role }: Half, claim: Claim) {
         Claim::Lists(number) => {
             told.left.extend(told.listed.iter().filter(|&&it| Some(it) != number));
             told.listed.extend(number);
+            told.last_listed = number;
         }
         Claim::Shows(event) => events[event].is_shown[role] = true,
         Claim::Evidence(event) => {

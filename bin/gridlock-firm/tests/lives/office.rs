@@ -54,14 +54,29 @@ impl Office {
         let office =
             Self { cooperative: cooperative.clone(), id: files::id(firm), dir, folders: BTreeMap::new() };
         fs::write(office.path("charter.toml"), cooperative.charter().to_toml()).unwrap();
+        office.start_anew(computers);
+        office
+    }
+
+    /// With empty folders, and a new key that is enrolled.
+    pub fn start_anew(&self, computers: usize) {
         for computer in 0..computers {
+            fs::remove_dir_all(self.path(&format!("computer-{computer}"))).ok();
             let key = if computer == 0 { "" } else { "--key ./computer-0/firm.key" };
-            let report =
-                office.run(computer, &format!("init --charter ./charter.toml --id {} {key}", office.id));
+            let report = self.run(computer, &format!("init --charter ./charter.toml --id {} {key}", self.id));
             assert_eq!(report.error(), None);
         }
-        cooperative.enrol(&office.id, SecretKey::load(&office.path("computer-0/firm.key")).unwrap().public());
-        office
+        self.cooperative
+            .enrol(&self.id, SecretKey::load(&self.path("computer-0/firm.key")).unwrap().public());
+    }
+
+    /// Has a new key enrolled, and copies it into each folder.
+    pub fn replace_key(&self, computers: usize) {
+        let key = SecretKey::generate();
+        self.cooperative.enrol(&self.id, key.public());
+        for computer in 0..computers {
+            fs::write(self.path(&format!("computer-{computer}/firm.key")), key.to_text().as_bytes()).unwrap();
+        }
     }
 
     /// Words that begin with `./` are paths on the shared drive.
@@ -99,6 +114,18 @@ impl Office {
     pub fn write(&self, name: &str, text: &str) {
         fs::write(self.path(name), text).unwrap();
         self.date(&self.path(name));
+    }
+
+    /// Reads a file and removes it, if it is there.
+    pub fn take(&self, name: impl AsRef<Path>) -> Option<String> {
+        let path = self.dir.path().join(name);
+        fs::read_to_string(&path).ok().inspect(|_| fs::remove_file(path).unwrap())
+    }
+
+    /// Likewise all files of a folder.
+    pub fn take_all(&self, folder: &str) -> Vec<String> {
+        let files = fs::read_dir(self.path(folder)).into_iter().flatten();
+        files.filter_map(|it| self.take(it.unwrap().path())).collect()
     }
 
     /// Makes a folder hold just these files. Those that are there already keep their times.

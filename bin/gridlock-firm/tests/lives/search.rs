@@ -7,13 +7,14 @@ use fastrand::Rng;
 use crate::{
     judge::Match,
     ledger::{CREDITOR, DEBTOR},
+    payers,
     world::{Answers, Files, Habit, Rates, World},
 };
 
 const DAYS: i32 = 70;
 const FIRMS: usize = 3;
 
-fn pick<T: Copy>(luck: &mut Rng, all: &[T]) -> T {
+pub fn pick<T: Copy>(luck: &mut Rng, all: &[T]) -> T {
     all[luck.usize(..all.len())]
 }
 
@@ -31,7 +32,7 @@ fn habit(luck: &mut Rng) -> Habit {
     }
 }
 
-fn rates(luck: &mut Rng) -> Rates {
+pub fn rates(luck: &mut Rng) -> Rates {
     let lag = pick(luck, &[0, 4]);
     let mut maybe = |rate| pick(luck, &[0.0, rate]);
     Rates {
@@ -96,7 +97,7 @@ fn play(seed: u64) -> World {
 }
 
 /// Gives what was judged and run, over all lives.
-fn search(seeds: impl IntoIterator<Item = u64>) -> BTreeMap<String, i64> {
+fn search(play: fn(u64) -> World, seeds: impl IntoIterator<Item = u64>) -> BTreeMap<String, i64> {
     let mut tally = BTreeMap::new();
     let mut failures = Vec::new();
     for seed in seeds {
@@ -117,7 +118,7 @@ fn search(seeds: impl IntoIterator<Item = u64>) -> BTreeMap<String, i64> {
 
 #[test]
 fn a_few_lives_have_no_wrong_answer() {
-    let tally = search([0, 1, 8, 3003]);
+    let tally = search(play, [0, 1, 8, 3003]);
     for what in ["matches", "cents cleared", "figures", "refunds", "confirm", "changes saved from a queue"] {
         assert!(tally.get(what) > Some(&0), "these lives have no {what}");
     }
@@ -126,5 +127,32 @@ fn a_few_lives_have_no_wrong_answer() {
 #[test]
 #[ignore = "a campaign: SEEDS=first..end"]
 fn campaign() {
-    search(crate::seeds::from_the_environment());
+    search(play, crate::seeds::from_the_environment());
+}
+
+#[test]
+fn a_few_payers_pay_nothing_twice_and_name_all_that_is_due() {
+    let tally = search(payers::play, 0..30);
+    for what in [
+        "runs by the day",
+        "proposals",
+        "offices' files",
+        "cancelled runs",
+        "part payments",
+        "direct debits",
+        "due bills that were named",
+        "non-members' bills that were named",
+        "bare confirmations of a part payment",
+        "new keys",
+        "restores",
+        "cents of deposits spent",
+    ] {
+        assert!(tally.get(what) > Some(&0), "these lives have no {what}");
+    }
+}
+
+#[test]
+#[ignore = "a campaign: SEEDS=first..end"]
+fn campaign_of_payers() {
+    search(payers::play, crate::seeds::from_the_environment());
 }

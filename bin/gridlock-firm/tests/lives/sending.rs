@@ -26,7 +26,7 @@ impl World {
         self.firms[firm].habit.watches && computer == 0
     }
 
-    fn export(&self, firm: usize) -> Export {
+    pub fn export(&self, firm: usize) -> Export {
         let booked = self.firms[firm].booked;
         let row = |half: Half| {
             let debt = &self.debts[half.debt];

@@ -8,7 +8,7 @@ use gridlock_protocol::Limits;
 
 use crate::{
     files::{id, money},
-    ledger::{self, CREDITOR, Claim, DEBTOR, Debt, Event, Half, Kind, Number},
+    ledger::{self, CREDITOR, Claim, DEBTOR, Debt, Event, Half, Kind, Means, Number},
     office::{Office, Report},
 };
 
@@ -244,6 +244,7 @@ impl World {
             cents,
             issued: today,
             due,
+            means: Means::Unsaid,
             entered,
             pay_day,
             ended: None,
