@@ -230,6 +230,21 @@ fn a_part_payment_makes_its_bill_wait_for_what_is_open() {
 }
 
 #[test]
+fn a_payment_that_a_confirmed_amount_may_show_already_does_not_settle_the_rest() {
+    for (nights, left_out) in [(0, "8770:needs_amount"), (1, "")] {
+        let a = Desk::new();
+        a.issue("8770=1000");
+        a.run("send inbox");
+        a.withdraw("8770");
+        a.confirm_open("8770", 500);
+        a.quiet_nights(nights);
+        write_payment(&a, "inbox/bank.xml", 500, "Invoice 8770");
+        a.watch("inbox");
+        assert_eq!(run_by(&a, 0), ["", left_out]);
+    }
+}
+
+#[test]
 fn a_payment_of_all_that_is_left_needs_no_answer() {
     let a = Desk::new().with_a_sale();
     a.issue("8770=1000 8771=500");

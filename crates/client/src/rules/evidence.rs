@@ -310,8 +310,16 @@ fn how_it_closes(sheet: &Sheet, evidence: &Evidence, own: &BTreeSet<Key>, facts:
         .fold(0, |sum, it| it.1.saturating_add(sum));
     let left = remainders::sum(sheet, own, facts)[1].saturating_sub(notes);
     let is_known = own.iter().any(|key| sheet.rows[key].invoice.is_some());
+    // A person who has given a lower amount may have taken this very payment off.
+    let may_be_counted = |key: &Key| {
+        let row = &sheet.rows[key];
+        let stated = row.exported.map(|it| it.cents).filter(|&it| it > 0).or(row.einvoice.map(|it| it.cents));
+        let is_lowered = stated.zip(row.billed()).is_some_and(|(stated, billed)| stated < billed.0);
+        is_lowered && row.paid.is_none() && row.dated.is_none_or(|dated| evidence.day <= Some(dated))
+    };
     match evidence.kind {
         EvidenceKind::Note => Closed::Credited { is_whole: billed > 0 && evidence.cents >= Some(billed) },
+        _ if evidence.cents < Some(billed) && own.iter().any(may_be_counted) => Closed::PartPaid,
         _ if is_known && (evidence.cents >= Some(left) || evidence.entry_cents == Some(left)) => Closed::Paid,
         _ => Closed::PartPaid,
     }
