@@ -141,6 +141,8 @@ pub const PROPOSAL: Target = Target {
         let (file, mut amounts) = proposal.rewrite(|bill| bill.cents / 2).unwrap();
         assert!(proposal.transfers.iter().zip(&amounts).all(|(it, &cents)| cents <= it.cents));
         amounts.retain(|&cents| cents > 0);
+        let as_a_bank = file.iter().flat_map(|it| gridlock_bookkeeping::read_back(it).unwrap());
+        assert_eq!(Vec::from_iter(as_a_bank.map(|it| it.cents)), amounts);
         let written = file.map(|it| read(it.as_bytes()).unwrap().transfers).unwrap_or_default();
         assert_eq!(Vec::from_iter(written.iter().map(|it| it.cents)), amounts);
     },

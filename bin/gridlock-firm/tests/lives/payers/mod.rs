@@ -5,7 +5,7 @@ mod judge;
 mod runs;
 mod upsets;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use fastrand::Rng;
 use gridlock_book::{FirmTag, Side};
@@ -13,7 +13,7 @@ use gridlock_book::{FirmTag, Side};
 use crate::{
     files::{id, money},
     judge::Match,
-    ledger::{CREDITOR, DEBTOR, Kind, Means},
+    ledger::{CREDITOR, DEBTOR, Kind, Means, Number},
     search::{pick, rates},
     world::{About, Answers, Files, Habit, Rates, Word, World},
 };
@@ -32,7 +32,7 @@ struct Ways {
     proposes: f64,
     /// That an office makes a run by the day.
     has_an_office: f64,
-    /// That a supplier collects a bill, if its e-invoice can say so.
+    /// That a supplier collects a bill. Its e-invoice says so, or else a person gives it a pay day.
     debits: f64,
     /// For each day, that a bill or a part of one is paid without the program.
     pays_outside: f64,
@@ -47,6 +47,7 @@ struct Life {
     ways: Ways,
     /// The run that closes next. A restore skips numbers.
     open_run: u64,
+    have_pay_days: HashSet<Number>,
 }
 
 /// It ends on the day of its first fault.
@@ -95,7 +96,7 @@ impl Life {
         world.issue([CUSTOMER, PAYER], 100_000_000, luck);
         world.rates = rates;
         world.debts[0].due = 10 * DAYS;
-        let mut life = Self { world, ways, open_run: 1 };
+        let mut life = Self { world, ways, open_run: 1, have_pay_days: HashSet::new() };
         life.set_up();
         life
     }
@@ -135,7 +136,9 @@ impl Life {
                 pick(&mut world.luck, &[20_000, 40_000, 0, 0, 0, 0]).max(100 * world.luck.i64(10..200));
             let luck = world.luck.fork();
             world.issue([PAYER, supplier], cents, luck);
-            let is_collected = world.firms[PAYER].habit.files != Files::List && world.chance(ways.debits);
+            // Nothing but the ledger keeps a non-member's debit out of a proposal.
+            let can_be_told = supplier != NON_MEMBER || world.firms[PAYER].habit.files != Files::List;
+            let is_collected = can_be_told && world.chance(ways.debits);
             let debt = world.debts.last_mut().unwrap();
             debt.due = world.today + world.luck.i32(2..=20);
             debt.means = if is_collected { Means::Debit } else { Means::Transfer };
@@ -188,11 +191,14 @@ impl Life {
         }
         if self.world.today == 0 || self.world.chance(0.8) {
             let computer = self.some_computer();
-            self.world.send(PAYER, computer);
+            self.send(computer);
             if self.world.chance(0.4) {
                 self.confirm_without_amounts(computer);
                 self.world.answer(PAYER, computer);
             }
+        } else if self.world.firms[PAYER].habit.files == Files::List {
+            let computer = self.some_computer();
+            self.world.add_evidence(PAYER, computer);
         }
         if self.world.today == 0 && self.ways.has_a_deposit {
             self.run(0, &format!("cash join {} --accept-up-to 5000", id(CUSTOMER)));
@@ -202,6 +208,23 @@ impl Life {
             self.make_a_payment_run();
         }
         backup.into_iter().for_each(|it| self.restore(&it));
+    }
+
+    /// A list does not say which bills are collected, so each of those then gets a pay day.
+    fn send(&mut self, computer: usize) {
+        self.world.send(PAYER, computer);
+        let has_a_list = self.world.firms[PAYER].habit.files == Files::List;
+        let debits = self.world.debts.iter().filter(|it| has_a_list && it.means == Means::Debit);
+        let listed = debits.flat_map(|debt| debt.numbers().filter(|&it| debt.told[DEBTOR].has(it)));
+        for number in Vec::from_iter(listed.filter(|&it| self.have_pay_days.insert(it))) {
+            let debt = &self.world.debts[number.debt];
+            let (supplier, day) = (id(debt.firms[CREDITOR]), crate::files::day(debt.due));
+            let which = format!("--counterparty {supplier} --number {number}");
+            // One that has long passed is refused, with this advice.
+            if self.run(computer, &format!("pay-day {which} {day}")).error().is_some() {
+                self.run(computer, &format!("withdraw {which}"));
+            }
+        }
     }
 
     /// A run sets off parts of a few bills, against the deposit and then the sale.

@@ -37,7 +37,8 @@ impl Life {
     fn recover(&mut self) {
         let computer = self.some_computer();
         self.run(computer, "status");
-        self.world.send(PAYER, computer);
+        self.have_pay_days.clear();
+        self.send(computer);
         if self.world.luck.bool() {
             self.world.answer(PAYER, computer);
         }
