@@ -87,3 +87,26 @@ Neither has other programs' layouts of files.
 
 10 January 2027. On the rule with all its mends, 339 lives from seed 5000 on were played, and five failed. Seeds 5021 and 5067 show a false refund, with a message that first asks whether some runs are booked.
 Seeds 5091, 5132 and 5137 miss a true one. All five were [the rule's faults](../offers/refunds-rest-on-words.md), and are mended.
+
+## Payers
+
+10 January 2027. Release 63808975 passed the search above, and its payment runs still paid twice and dropped due bills: no life had made one. `lives/payers` plays one honest firm for 40 days, on the same ledgers and files. Its suppliers agree to every setoff, and its bank carries out every file that is not called a repeat.
+
+It pays by the day, by its ledger's proposals, and through an office, from one or two computers. Runs are repeated and cancelled. Bills are collected, credited, billed anew, or paid in part without the program, and one supplier is no member. It gets new keys with or without its folders, the servers are restored, and it may have a deposit.
+
+| It must hold | Unless |
+|---|---|
+| No transfer or offer is above the true debt | The program has not been shown a change, and no run has paid that bill |
+| No run pays a direct debit, and none is on offer in the week from its day | |
+| A bare `confirm` does not bring back a part that a statement has shown as paid | |
+| After a run by the day, each due bill of the sent files on which anything is truly owed has been named | A computer that lacks the non-members' bills names them as a whole |
+| Each proposed transfer is in the file or is named | |
+| No more of a deposit is on offer than is left, and the final check refuses nothing | |
+
+We chose one firm over more habits for the three: a life takes about 1.5 s of a core instead of ten, and with a firm that never errs almost nothing needs an excuse.
+
+It does not play false files, outages, kills, paused runs, wrong accounts, the page, or a restore that loses a published run. A restore loses one day's books.
+
+```sh
+SEEDS=100..200 cargo test -p gridlock-firm --test lives -- --ignored --nocapture campaign_of_payers
+```

@@ -132,7 +132,7 @@ fn campaign() {
 
 #[test]
 fn a_few_payers_pay_nothing_twice_and_name_all_that_is_due() {
-    let tally = search(payers::play, 0..30);
+    let tally = search(payers::play, 30..60);
     for what in [
         "runs by the day",
         "proposals",

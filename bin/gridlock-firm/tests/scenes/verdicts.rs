@@ -399,3 +399,21 @@ fn a_row_that_was_entered_a_day_after_its_einvoice_is_its_twin_and_is_collected_
         assert_eq!(run_by(&a, 0), outcome);
     }
 }
+
+/// The list first falls by a payment of 80, and then by the setoff. It never says what is booked.
+#[test]
+#[should_panic(expected = "known bug: a setoff that is booked after a confirmation is taken off twice")]
+fn a_setoff_that_is_booked_after_a_confirmation_is_taken_off_once() {
+    let a = Desk::new().with_a_sale();
+    a.send("1=200");
+    a.night("1=30");
+    a.watch_export("1=120");
+    a.confirm_open("1", 90);
+    a.watch_export("1=90");
+    a.attempt(&due_by(&a, 0));
+    let paid = a.path("run.csv").exists().then(|| lines(&a));
+    assert!(
+        paid.is_none_or(|it| it == "1=90"),
+        "known bug: a setoff that is booked after a confirmation is taken off twice"
+    );
+}
