@@ -178,8 +178,9 @@ pub fn files_at(
             .iter()
             .map(|((side, id, number), it)| (key(*side, id, number), it.clone()))
             .collect(),
-        collected: import.collected.iter().map(|(id, number)| key(Side::Payable, id, number)).collect(),
-        transfers: import.transfers.iter().map(|(id, number)| key(Side::Payable, id, number)).collect(),
+        collected: import.collected_by_einvoices.iter().map(bill).collect(),
+        collected_by_lists: import.collected.difference(&import.collected_by_einvoices).map(bill).collect(),
+        transfers: import.transfers.iter().map(bill).collect(),
         accounts: crate::payees::accounts_in(&import.payees),
         evidence: all,
         lowered: import.lowered.iter().map(|(invoice, cents)| (Key::of(invoice), *cents)).collect(),
@@ -194,6 +195,15 @@ pub fn files_at(
             .collect(),
         ..Files::default()
     }
+}
+
+/// For files that an earlier release has sent: only what it may have missed, and keeps a bill from being paid. So they
+/// take back nothing that a person or another computer has sent since.
+pub fn only_marks(files: Files) -> Files {
+    let Files { given, collected, collected_by_lists, mut evidence, .. } = files;
+    evidence.retain(|it| it.kind == rules::EvidenceKind::Unexplained);
+    let (sender, extent) = (rules::Sender::Watch, rules::Extent::Addition);
+    Files { sender, extent, given, collected, collected_by_lists, evidence, ..Files::default() }
 }
 
 /// Whether something in it could not be read. A finding in a workbook has its sheet after the file's name.
@@ -275,6 +285,10 @@ fn export(zone: &TimeZone, given: &Given, import: &Import, file: usize) -> Optio
         contents: Some(short(contents) as u32),
         ..Export::default()
     })
+}
+
+fn bill((id, number): &(String, String)) -> Key {
+    key(Side::Payable, id, number)
 }
 
 /// The id and the number are normalised.

@@ -38,6 +38,8 @@ pub struct Done {
     pub stamp: Option<Digest>,
     /// A digest of the settings with which they were read.
     pub settings: Option<Digest>,
+    /// The release that read them. It is empty for those before 0.4.0.
+    pub release: String,
     /// Some of those had errors, so their new invoices were not sent.
     pub is_sent_in_part: bool,
     /// An export among those had errors, or a file could not be opened, so only what they close was sent.

@@ -82,7 +82,9 @@ pub struct Import {
     pub payees: BTreeMap<(String, String), crate::Payee>,
     /// Likewise the bills for which any file names anything but a plain transfer to the seller. No payment run pays them.
     pub collected: BTreeSet<(String, String)>,
-    /// Likewise those with a means that the firm has said is one.
+    /// Those of them for which an e-invoice does.
+    pub collected_by_einvoices: BTreeSet<(String, String)>,
+    /// Likewise those for which a list names a transfer, or a means that the firm has said is one.
     pub transfers: BTreeSet<(String, String)>,
     /// The file's place, the firm and the number of each bill with the status `payment ordered`.
     pub ordered: BTreeSet<(usize, String, String)>,

@@ -102,8 +102,8 @@ pub(crate) struct Record {
 pub(crate) enum Way {
     /// Nothing speaks against that.
     Transfer,
-    /// The firm has said that it makes one all the same.
-    Answered,
+    /// Its row says so, or the firm has said that it makes one all the same.
+    Stated,
     /// By a transfer that the ledger has ordered already.
     Ordered,
     /// With the question whose answer may change that, if there is one.
@@ -116,7 +116,7 @@ impl Way {
         let mut way = Self::Transfer;
         for question in signs {
             match settings.meaning(&question) {
-                Some(Meaning::Debt) => way = Self::Answered,
+                Some(Meaning::Debt) => way = Self::Stated,
                 answer => return Self::Other(answer.is_none().then_some(question)),
             }
         }

@@ -65,7 +65,7 @@ impl Choices {
 
     /// A direct debit goes through no `pay`, so it drops out even if other bills do not.
     fn for_row(&self, row: &Row) -> Self {
-        let of_a_debit = Self::default().days_before_paying.filter(|_| row.is_collected);
+        let of_a_debit = Self::default().days_before_paying.filter(|_| row.is_collected());
         Self { days_before_paying: self.days_before_paying.or(of_a_debit), ..*self }
     }
 }

@@ -28,6 +28,7 @@ const SETTLING: Duration = Duration::from_secs(2);
 const MAX_SETTLINGS: usize = 10;
 /// Files that are over the quota are tried so often, since the servers may have spare room by then.
 const RETRY_MS: u64 = 60 * 60 * 1000;
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// What came of a round.
 pub struct Outcome {
@@ -126,6 +127,13 @@ impl Round<'_> {
             None => self.done.has_another_stamp_than(self.paths),
         };
         if given.has_fingerprint(self.done.sent) && !has_changed_back && self.booked.is_none() {
+            // This release may find more in them. They are sent whether it does or not, since servers see that.
+            if self.done.settings.is_some() && self.done.release != RELEASE {
+                let files = reading::files(firm, &given, &self.session.import(&given.sources)?, None);
+                firm.enqueue(Change::Files(reading::only_marks(files)))?;
+                self.done.release = RELEASE.into();
+                self.done.store(firm)?;
+            }
             let was_rejected = taken.has_rejected(self.done) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
             // The firm may have answered a question since.
@@ -158,6 +166,7 @@ impl Round<'_> {
             by_hand_ms: taken.by_hand_ms,
             stamp,
             settings: Some(self.settings()?),
+            release: RELEASE.into(),
             is_sent_in_part,
             is_refused,
             ..self.done.clone()

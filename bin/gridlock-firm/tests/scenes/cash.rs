@@ -117,6 +117,18 @@ fn a_deposit_is_spent_once_however_late_the_fund_renews_or_posts() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a mistyped id opens an account for good")]
+fn an_account_that_a_mistyped_id_has_opened_goes_once_the_file_is_mended() {
+    let fund = fund();
+    let line = fund.fund_line([600, 0, 0], "0");
+    fund.write("accounts.csv", &(fund.read("accounts.csv") + "MISTYPED,50,0,0,1000\n"));
+    fund.attempt(&line);
+    fund.fund([600, 0, 0], "0");
+    let balances = fund.read("balances.csv");
+    assert!(!balances.contains("MISTYPED"), "known bug: a mistyped id opens an account for good");
+}
+
+#[test]
 fn a_pay_out_waits_for_a_paused_run_and_gets_what_that_has_left() {
     let fund = fund();
     fund.close();

@@ -180,3 +180,21 @@ fn a_run_pays_a_lists_bill_with_another_means_only_after_the_firms_answer() {
     a.run("send open.csv");
     assert_eq!(a.run("pay --due-by 2099-01-02 --out second.csv")["pay_cents"], 200);
 }
+
+#[test]
+fn a_list_takes_back_its_own_direct_debit_by_naming_a_transfer() {
+    for (header, before, after, cents) in [
+        ("Payment method", "Direct debit", "Bank transfer", 500),
+        ("Direct debit", "Yes", "No", 500),
+        ("Payment method", "Direct debit", "", 400),
+    ] {
+        let a = Desk::new();
+        a.learn("41 42");
+        for means in [before, after] {
+            let rows = format!("payable,B,41,1.00,{means}\npayable,B,42,4.00,\n");
+            a.write("open.csv", &format!("side,counterparty,number,amount,{header}\n{rows}"));
+            a.run("send open.csv");
+        }
+        assert_eq!(a.run("pay --due-by 2099-01-01 --out run.csv")["pay_cents"], cents, "{after}");
+    }
+}

@@ -133,3 +133,26 @@ fn a_firm_whose_files_the_last_release_has_watched_stays_saved() {
     assert!(a.watch("inbox/../open.csv").is_empty());
     assert_eq!(a.run("status")["is_saved"], true);
 }
+
+/// Release 63808975 read no means of payment in a list.
+#[test]
+fn unchanged_files_are_read_once_more_by_a_new_release() {
+    let a = Desk::new();
+    a.learn("41 42");
+    let rows = "payable,B,41,1.00,Direct debit\npayable,B,42,4.00,\n";
+    a.write("open.csv", &format!("side,counterparty,number,amount,Payment method\n{rows}"));
+    a.watch("open.csv");
+    let transfers = [Key::of(&bill("41", 1))].into();
+    let extent = gridlock_client::rules::Extent::Addition;
+    let unmarking = Files { given: firm(&a).now(), extent, transfers, ..Files::default() };
+    firm(&a).enqueue(Change::Files(unmarking)).unwrap();
+    a.run("send");
+    assert!(!firm(&a).sheet().unwrap().rows.values().any(Row::is_collected));
+    let mut notes: Value = firm(&a).read_json("watch.json").unwrap().unwrap();
+    notes.as_object_mut().unwrap().remove("release");
+    firm(&a).write_json("watch.json", &notes).unwrap();
+
+    assert_eq!(a.watch("open.csv").len(), 1);
+    assert!(a.watch("open.csv").is_empty());
+    assert_eq!(a.run("pay --due-by 2099-01-01 --out run.csv")["pay_cents"], 400);
+}

@@ -417,3 +417,15 @@ fn a_setoff_that_is_booked_after_a_confirmation_is_taken_off_once() {
         "known bug: a setoff that is booked after a confirmation is taken off twice"
     );
 }
+
+#[test]
+fn a_lists_transfer_does_not_take_back_the_direct_debit_of_an_einvoice_that_has_gone() {
+    let a = Desk::new();
+    let list = "side,counterparty,number,amount,Payment method\npayable,B,9001,333.00,Bank transfer\n";
+    issue(&a, "9001=333", 0, "<PaymentMeansCode>59</PaymentMeansCode>");
+    for files in ["open.csv inbox", "open.csv", "open.csv"] {
+        a.write("open.csv", list);
+        a.run(&format!("send {files}"));
+    }
+    assert_eq!(run_by(&a, 0), ["", "9001:direct_debit"]);
+}

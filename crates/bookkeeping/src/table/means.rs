@@ -26,7 +26,7 @@ static BESIDE_TRANSFERS: WordList = WordList::new(
     "BANK SEPA CREDIT ELECTRONIC ONLINE BY PER PAR BANCAIRE BANCARIO BANCARIA BANKOWY BANKOVNI BANKOVNIM BANKOVY BANKOVYM BANKI BANCAR RACUN DAYS TAGE JOURS DIAS GG",
 );
 
-/// A column, with the way of each of its cells that speaks against a plain transfer.
+/// A column, with the way of each of its cells that speaks for or against a plain transfer.
 pub(super) type MeansColumn = (usize, HashMap<String, Way>);
 
 /// Only all of a cell counts.
@@ -70,10 +70,12 @@ impl Table<'_> {
             let header = &self.header.cells[at];
             let (is_of_means, is_of_debits) = (is_of_means(header), DEBITS.is_in(header));
             let way = |cell: &str| match cell {
+                _ if is_nothing(cell) && is_of_debits => Way::Stated,
                 _ if is_nothing(cell) => Way::Transfer,
                 _ if is_of_debits => asked(header),
                 _ if is_of_means && DEBITS.is_in(cell) => Way::Other(None),
-                _ if is_of_means && !is_a_transfer(cell) => asked(cell),
+                _ if is_of_means && is_a_transfer(cell) => Way::Stated,
+                _ if is_of_means => asked(cell),
                 _ if cell.contains(char::is_alphabetic) && DEBITS.is_in(cell) => {
                     asked(&words(cell).join(" "))
                 }

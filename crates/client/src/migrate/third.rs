@@ -486,6 +486,7 @@ impl From<Files> for rules::Files {
             respelled: files.respelled,
             references: BTreeSet::new(),
             collected: BTreeSet::new(),
+            collected_by_lists: BTreeSet::new(),
             transfers: BTreeSet::new(),
             accounts: BTreeSet::new(),
             lowered: BTreeMap::new(),

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Day, Invoice};
 
 use super::{
-    Change, Doubt, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, Row, SHAPE_DAYS, Sender,
-    Sheet, afresh::hiding_more, booked, einvoices, evidence, exports, lists, refused, twins::Twins,
+    Change, Doubt, Export, Extent, Facts, Files, Key, Means, Outcome, Queued, Rejection, Row, SHAPE_DAYS,
+    Sender, Sheet, afresh::hiding_more, booked, einvoices, evidence, exports, lists, refused, twins::Twins,
 };
 
 /// Applies the queue in order. Of a change that is rejected, only what keeps invoices out is taken.
@@ -205,18 +205,29 @@ impl Sheet {
         count
     }
 
-    /// Any file can mark a bill. Only a person takes that back, by sending its e-invoice without the mark, or by an
-    /// answer about its list's means of payment.
+    /// Any file can mark a bill. A list takes back only a list's mark, by naming a transfer. An e-invoice's mark lasts
+    /// until a person sends that without it.
     fn note_who_collects(&mut self, files: &Files) {
         for key in files.einvoices.iter().filter(|_| files.sender == Sender::Person).map(Key::of) {
             // The mark may be its list's, which an addition lacks.
-            let is_all = |row: &Row| files.extent != Extent::Addition || row.exported.is_none();
-            self.rows.entry(key).and_modify(|row| row.is_collected &= !is_all(row));
+            let is_all = |row: &&mut Row| files.extent != Extent::Addition || row.exported.is_none();
+            if let Some(row) = self.rows.get_mut(&key).filter(is_all) {
+                row.means = Means::Transfer;
+            }
         }
-        for &key in &files.transfers {
-            self.rows.entry(key).and_modify(|row| row.is_collected &= row.einvoice.is_some());
+        for key in files.transfers.iter().filter(|_| !files.can_only_close()) {
+            if let Some(row) = self.rows.get_mut(key).filter(|row| row.means == Means::OtherByList) {
+                row.means = Means::Transfer;
+            }
         }
-        files.collected.iter().for_each(|&key| self.row(key).is_collected = true);
+        for (keys, means) in
+            [(&files.collected_by_lists, Means::OtherByList), (&files.collected, Means::Other)]
+        {
+            for &key in keys {
+                let row = self.row(key);
+                row.means = row.means.max(means);
+            }
+        }
     }
 
     /// A lapsed book's invoices may have been paid without a word. And a date that lies ahead, by a clock that was

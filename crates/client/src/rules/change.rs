@@ -200,9 +200,11 @@ pub struct Files {
     pub einvoices: Vec<Invoice>,
     /// What those ask a payment to quote, beside their numbers.
     pub references: BTreeSet<(Key, String)>,
-    /// The bills that are not paid by a plain transfer.
+    /// The bills that an e-invoice says are not paid by a plain transfer.
     pub collected: BTreeSet<Key>,
-    /// Those of the lists with a means of payment that the firm has said is one.
+    /// Those of which only a list says so.
+    pub collected_by_lists: BTreeSet<Key>,
+    /// Those that a list says are paid by one.
     pub transfers: BTreeSet<Key>,
     /// For each bill that gives any account, its supplier and those on which its documents agree.
     pub accounts: BTreeSet<(FirmTag, Vec<String>)>,

@@ -79,7 +79,7 @@ pub use self::{
     quoted::Quoted,
     record::{Entry, EntryId, Event, PaidBill, Record},
     seen::Seen,
-    sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
+    sheet::{Closed, EInvoice, ExportFile, Exported, Key, Means, Peak, Row, Scope, Sheet},
     taken_credits::{Credited, NetTransfer, TakenCredit},
 };
 pub(crate) use self::{

@@ -450,7 +450,7 @@ impl<'a> Reckoning<'a> {
                     _ => NoFigure::HeldBack(hold),
                 });
             }
-            if row.is_collected && word < Word::Amount {
+            if row.is_collected() && word < Word::Amount {
                 return Err(NoFigure::Collected);
             } else if row.pay_day.is_some() && self.is_for_a_run {
                 return Err(NoFigure::HasAPayDay);

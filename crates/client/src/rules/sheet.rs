@@ -200,8 +200,8 @@ pub struct Row {
     pub seen: Day,
     /// When it will be paid, if the firm has said so.
     pub pay_day: Option<Day>,
-    /// Its e-invoice says that the supplier collects it, so it is paid when due whatever the firm does.
-    pub is_collected: bool,
+    /// How its files say that it is paid.
+    pub means: Means,
     /// Only a person lifts this.
     pub is_withdrawn: bool,
     /// It has gone through `pay`.
@@ -228,6 +228,18 @@ pub struct Row {
     pub recurs: bool,
     /// The amount and the date of issue of its e-invoice or its paid row, once that has gone.
     pub last_billed: Option<(u64, Option<Day>)>,
+}
+
+/// A bill that is not paid by a plain transfer may be paid when due whatever the firm does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Means {
+    /// Nothing speaks against a plain transfer.
+    #[default]
+    Transfer,
+    /// Only a list does, so a later list can take that back.
+    OtherByList,
+    /// An e-invoice does. A list's transfer may be only its ledger's default, and changes nothing.
+    Other,
 }
 
 /// How files have taken an invoice out.
@@ -344,6 +356,11 @@ pub(super) fn take_the_earlier_due_date(invoice: &mut Invoice, other: &Invoice) 
 }
 
 impl Row {
+    /// Whether anything speaks against a plain transfer.
+    pub fn is_collected(&self) -> bool {
+        self.means != Means::Transfer
+    }
+
     pub(crate) fn issued(&self) -> Option<Day> {
         parse_day(&self.invoice.as_ref()?.issued)
     }

@@ -10,7 +10,7 @@ use std::{
 
 use gridlock_book::{Day, normalise_number};
 
-use super::{Closed, Doubt, Facts, Files, Key, Row, Sheet, Trace, parse_day};
+use super::{Closed, Doubt, Facts, Files, Key, Means, Row, Sheet, Trace, parse_day};
 
 /// The days from one monthly bill to the next.
 const A_MONTH: RangeInclusive<u16> = 27..=35;
@@ -107,8 +107,8 @@ impl Twins {
                     .map(|it| it.0)
                     .filter(|key| sheet.rows.get(key).is_some_and(|row| Kind::of(row) == Kind::Row)),
             );
-            if doubles.iter().any(|key| sheet.rows[key].is_collected) {
-                rows.into_iter().for_each(|key| sheet.row(key).is_collected = true);
+            if doubles.iter().any(|key| sheet.rows[key].is_collected()) {
+                rows.into_iter().for_each(|key| sheet.row(key).means = Means::Other);
             }
             twins.retain(|(key, _)| doubles.binary_search(key).is_err());
             if twins.iter().all(|(key, _)| new.contains_key(key)) {
