@@ -429,6 +429,12 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A repeated `withdraw --undo --all` lifted every withdrawal](a-repeated-undo-lifts-withdrawals.md)
 - [A reposted invoice denied its run](a-reposted-invoice-denies-its-run.md)
 - [After `--booked-through`, a restored ledger never got its missing runs](a-restored-ledger-missed-its-runs.md)
+- [A payment run passed over a bill with an overdue instalment](an-overdue-instalment-was-passed-over.md)
+- [A connector recorded a cancelled answer again](a-cancelled-answer-came-back.md)
+- [A hand entry in GnuCash passed for the connector's record](a-hand-entry-passed-for-a-record.md)
+- [A paid opening balance showed a refund](a-paid-opening-balance-showed-a-refund.md)
+- [Tryton could not book a setoff on an account without parties](tryton-accounts-without-parties.md)
+- [A list could not take back its direct debit, and an upgrade missed one](a-direct-debit-never-cleared.md)
 - [A returned transfer counted as a payment](a-returned-transfer-counts-as-a-payment.md)
 - [The page weighed a payment without a setoff that came after the drop](a-review-misses-a-later-setoff.md)
 - [A connector booked a run again that was booked by hand or by import](a-run-booked-by-hand-was-booked-again.md)

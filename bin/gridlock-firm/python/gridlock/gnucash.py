@@ -151,7 +151,20 @@ def _clearing_accounts(book: Any) -> list[Any]:
 
 
 def _last_run(book: Any) -> int:
-    return last_run(split.GetMemo() for account in _clearing_accounts(book) for split in account.GetSplitList())
+    """People enter a run's name too, since statements give it. So a payment is a record only with the connector's mark.
+
+    Earlier releases set none, and gave each payment a number. Those count until there is one with the mark.
+    """
+    splits = [split for account in _clearing_accounts(book) for split in account.GetSplitList()]
+    marked = [it for it in splits if it.GetParent().GetNotes() == _mark(it.GetMemo())]
+    payments = marked or [it for it in splits if it.GetParent().GetNum()]
+    answers = [it for it in splits if not _cents(it.GetAmount())]
+    return last_run(it.GetMemo() for it in [*payments, *answers])
+
+
+def _mark(memo: str) -> str:
+    """The notes of each transaction that the connector enters."""
+    return f"The connector has booked {memo}"
 
 
 def _partners(book: Any, side: Side) -> list[Any]:
@@ -257,6 +270,7 @@ def _book(book: Any, memo: str, noon: datetime.datetime, setoffs: list[Setoff]) 
     if setoffs and _is_imported(clearing, memo, noon.date(), setoffs):
         setoffs = []
     before = list(_lots(book))
+    earlier = {it.GetGUID().to_string() for it in clearing.GetSplitList()}
     lots = [it for it in before if it.item.currency == _currency(clearing)]
     by_id = {it.item.ledger_id: it for it in lots if it.invoice}
     by_partner = {(it.item.side, it.item.counterparty): it for it in sorted(lots, key=lambda it: it.item.issued or datetime.date.min)}
@@ -271,6 +285,8 @@ def _book(book: Any, memo: str, noon: datetime.datetime, setoffs: list[Setoff]) 
             _pay(setoff, *_first_dealing(book, setoff, _currency(clearing)), None, clearing, noon, memo)
     if not setoffs:
         _record(book, clearing, noon, memo)
+    for split in [it for it in clearing.GetSplitList() if it.GetGUID().to_string() not in earlier]:
+        split.GetParent().SetNotes(_mark(memo))
     check_booking((it.item for it in before), (it.item for it in _lots(book)), setoffs, _currency(clearing))
 
 
@@ -281,7 +297,7 @@ def _is_imported(clearing: Any, memo: str, date: datetime.date, setoffs: list[Se
         transaction = split.GetParent()
         # Other firms choose numbers and names, so only the first such text counts.
         texts = filter(None, [split.GetMemo(), transaction.GetNotes(), transaction.GetDescription()])
-        is_of_the_run = next((it for it in texts if it.startswith("Gridlock run ")), "").startswith(f"{memo}, ")
+        is_of_the_run = next((it for it in texts if it.startswith("Gridlock run ")), "").partition(", ")[0] == memo
         are_assigned = [bool(it.GetLot()) for it in transaction.GetSplitList() if it.GetAccount().GetType() in _SIDES]
         is_recent = transaction.GetDate().date() >= date - datetime.timedelta(days=1)
         if (is_recent and not all(are_assigned)) or (is_of_the_run and not any(are_assigned)):

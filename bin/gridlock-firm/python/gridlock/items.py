@@ -18,6 +18,9 @@ Side = Literal["payable", "receivable"]
 Json = dict[str, Any]
 # A debit is positive.
 SIGN_OF_DEBT = {"payable": -1, "receivable": 1}
+# For so many days a list is offered, and by default a bill drops out so many before it is due.
+_OFFER_DAYS = 30
+_DROP_OUT_DAYS = 7
 # The national variants of a VAT id that the program's statements respell.
 _VARIANTS = {r"GR(\d{9})": r"EL\1", r"BE(\d{9})": r"BE0\1", r"(NO\d{9})MVA": r"\1", r"(CHE\d{9})(MWST|TVA|IVA)": r"\1"}
 
@@ -26,9 +29,10 @@ _VARIANTS = {r"GR(\d{9})": r"EL\1", r"BE(\d{9})": r"BE0\1", r"(NO\d{9})MVA": r"\
 class Item:
     """What is open on an invoice. A negative amount is a credit or a payment that is not allocated.
 
-    Give each of those by itself, and never less a debt. `instalments` are the due dates of an invoice that has several.
+    Give each of those by itself, and never less a debt. `instalments` are the due dates of an invoice that has several,
+    and `due` is then the first that is unpaid. A credit that `may_be_spent` on a debt which is not given shows no refund.
     One that `may_be_paid` holds back its whole account. One that `is_ordered` has a payment under way, which only a proposal pays.
-    No payment run pays one with a `means` other than a transfer, such as "direct debit".
+    No payment run pays one with a `means` other than a transfer, such as "direct debit", until it comes with "transfer".
     """
 
     side: Side
@@ -44,6 +48,7 @@ class Item:
     may_be_paid: bool = False
     is_ordered: bool = False
     means: str = ""
+    may_be_spent: bool = False
 
 
 @dataclass(frozen=True)
@@ -72,17 +77,38 @@ def plain(firm_id: str) -> str:
 
 
 def to_send(invoices: Iterable[Item], other_lines: Iterable[Item], refunds: Iterable[Item] = ()) -> list[Item]:
-    """A debt that is no posted invoice is not offered, and so it must not hide a payment either. Money that went back does cancel one."""
-    credits: Counter[tuple[Side, str, str]] = Counter()
-    for item in [*(it for it in other_lines if it.amount_cents < 0), *refunds]:
-        credits[item.side, item.counterparty, item.currency] += item.amount_cents
-    return [*invoices, *(Item(side, partner, "", cents, currency) for (side, partner, currency), cents in credits.items() if cents < 0)]
+    """A debt that is no posted invoice is not offered, and so it must not hide a payment either. Money that went back does cancel one.
+
+    The `refunds` are among the `other_lines`.
+    """
+    lines = list(other_lines)
+    balances, credits = _sums(lines), _sums([*(it for it in lines if it.amount_cents < 0), *refunds])
+    loose = [
+        Item(side, partner, "", cents, currency, may_be_spent=cents < balances[side, partner, currency])
+        for (side, partner, currency), cents in credits.items()
+        if cents < 0
+    ]
+    return [*invoices, *loose]
+
+
+def _sums(items: Iterable[Item]) -> Counter[tuple[Side, str, str]]:
+    sums: Counter[tuple[Side, str, str]] = Counter()
+    for item in items:
+        sums[item.side, item.counterparty, item.currency] += item.amount_cents
+    return sums
 
 
 def due_date(item: Item, today: datetime.date, drop_out_days: int) -> datetime.date | None:
-    """Of instalments, the nearest that may still be paid on time."""
+    """The one date by which a bill with instalments both drops out around each of them, and is due once any is.
+
+    That is the nearest that may still be paid on time, but no later than today if one is overdue.
+    """
     pending = [it for it in item.instalments if (today - it).days < max(drop_out_days, 1)]
-    return min(pending, key=lambda it: abs(it - today), default=item.due)
+    nearest = min(pending, key=lambda it: abs(it - today), default=item.due)
+    first = item.due or min(item.instalments, default=None)
+    if not (first and nearest and first <= today < nearest and item.side == "payable"):
+        return nearest
+    return first if (nearest - today).days > _OFFER_DAYS + max(drop_out_days, _DROP_OUT_DAYS) else today
 
 
 def check_booking(before: Iterable[Item], after: Iterable[Item], setoffs: Iterable[Setoff], currency: str) -> None:

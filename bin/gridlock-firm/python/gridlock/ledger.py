@@ -27,6 +27,8 @@ __all__ = ["Item", "Ledger", "Setoff", "Side", "label", "last_run", "main", "pla
 _NOTE = "ledger.json"
 # What the program says of a ledger that may show a run of which it was not told.
 _ECHOES_OF_THE_QUESTION = {"may_be_booked", "shortfall", "refund"}
+# The program takes a credit that is marked as paid off what is offered, and draws no refund from its account.
+_STATUSES = {"may_be_paid": "may be paid", "is_ordered": "payment ordered", "may_be_spent": "paid"}
 
 
 class Ledger(Protocol):
@@ -66,10 +68,14 @@ def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None, as_state
         if booked_through > recorded and booked_through > max(firm.status()["statements"], default=0):
             raise Error("not_published", f"there is no statement of run {booked_through} or later")
         _write_note(note, booked_through)
-    answer = _read_note(note)
+    answer, is_handed_over = _read_note(note)
     through = max(recorded, booked_through or 0)
-    if answer and answer > through and _still_shows(firm, items, through, answer):
-        through = answer
+    # An answer that the ledger has had and lacks now was taken back. The amounts that raised the question do not settle it.
+    if answer and not is_handed_over:
+        if answer <= recorded:
+            _write_note(note, answer, is_handed_over=True)
+        elif answer > through and _still_shows(firm, items, through, answer):
+            through = answer
 
     # Booking takes time only if there was a setoff, so it comes after the last word with the servers.
     with _reported(report):
@@ -77,7 +83,7 @@ def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None, as_state
     with _reported(report):
         statements = _with_setoffs(firm, through)
         if through > recorded:
-            ledger.book(through, datetime.date.today(), [])
+            _hand_over(through, ledger, note)
         is_answered = booked_through == through
         is_known = answer is not None and answer <= through
         last, items = ledger.read() if statements else (through, items)
@@ -111,8 +117,18 @@ def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None, as_state
     return report
 
 
+def _hand_over(answer: int, ledger: Ledger, note: Path) -> None:
+    """Has the ledger record it. The note is written first, so a kill can only have the question asked again."""
+    _write_note(note, answer, is_handed_over=True)
+    try:
+        ledger.book(answer, datetime.date.today(), [])
+    except Error:
+        _write_note(note, answer)
+        raise
+
+
 def _still_shows(firm: Firm, items: list[Item], recorded: int, answer: int) -> bool:
-    """Whether the amounts bear out an earlier answer that the ledger has no record of. A restored backup's do not."""
+    """Whether the amounts bear out an answer that has yet to reach the ledger. A restored backup's do not."""
     try:
         statements = _with_setoffs(firm, recorded)
     except Error:
@@ -133,21 +149,22 @@ def _reported(report: Json) -> Iterator[None]:
         report["problems"].append({"code": error.code, "message": str(error)})
 
 
-def _read_note(note: Path) -> int | None:
+def _read_note(note: Path) -> tuple[int | None, bool]:
+    """The last answer, and whether the ledger has had it."""
     if not note.exists():
-        return None
+        return None, False
     try:
         stored = json.loads(note.read_bytes())
         if stored["version"] != 1:
             raise Error("file", f"{note} was written by another release. Upgrade this package")
-        return int(stored["booked_through"])
+        return int(stored["booked_through"]), bool(stored.get("is_handed_over"))
     except (KeyError, TypeError, ValueError) as error:
         raise Error("file", f"{note} is damaged. Give --booked-through again") from error
 
 
-def _write_note(note: Path, booked_through: int) -> None:
+def _write_note(note: Path, booked_through: int, is_handed_over: bool = False) -> None:
     with tempfile.NamedTemporaryFile("w", dir=note.parent, delete=False) as file:
-        json.dump({"version": 1, "booked_through": booked_through}, file)
+        json.dump({"version": 1, "booked_through": booked_through, "is_handed_over": is_handed_over}, file)
         file.flush()
         os.fsync(file.fileno())
     os.replace(file.name, note)
@@ -166,8 +183,8 @@ def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, r
     rows = [{**asdict(it), "due": due_date(it, today, drop_out_days)} for it in [*items, mark]]
     for row in rows:
         del row["instalments"]
-        may_be_paid, is_ordered = row.pop("may_be_paid"), row.pop("is_ordered")
-        row["status"] = "may be paid" if may_be_paid else "payment ordered" if is_ordered else ""
+        statuses = [status for field, status in _STATUSES.items() if row.pop(field)]
+        row["status"] = next(iter(statuses), "")
     # One bad row must not keep paid invoices in the book. It takes part again once it is mended.
     sent = firm.send(rows, booked_through, despite_errors=True, as_stated=as_stated)
     report["saved"] = sent.get("saved")

@@ -6,8 +6,10 @@ import argparse
 import datetime
 import re
 import time
-from collections.abc import Callable
+import warnings
+from collections.abc import Callable, Iterator
 from contextlib import suppress
+from dataclasses import replace
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -152,7 +154,13 @@ class Tryton:
         allocated = {line for invoice in invoices for line in _open_lines(invoice)}
         others = {line: item for line, item in self._partners_lines().items() if line not in allocated}
         refunds = [item for line, item in others.items() if item.amount_cents > 0 and line.journal.type in ("cash", "statement")]
-        return last, to_send(map(_item, filter(_can_be_set_off, invoices)), others.values(), refunds)
+        offered = list(filter(_can_be_set_off, invoices))
+        stopped = {line.account for line, side in self._open_debts() if not line.party and line not in allocated and _cents(line, side) < 0}
+        items = [replace(_item(it), may_be_paid=it.account in stopped and it.total_amount > 0) for it in offered]
+        for name in sorted({it.account.rec_name for it in offered if it.account in stopped}):
+            cause = "it has payments with no party and on no invoice. Reconcile them"
+            warnings.warn(f"the invoices on the account {name} are held back: {cause}", stacklevel=1)
+        return last, to_send(items, others.values(), refunds)
 
     def _book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         Move = self._pool.get("account.move")
@@ -175,11 +183,12 @@ class Tryton:
             is_open = invoice and setoff.ledger_id and invoice.state == "posted" and invoice not in payments
             allocated = min(setoff.cents, max(0, _open_cents(invoice))) if is_open else 0
             party = invoice.party if invoice else self._party(setoff.counterparty)
-            account = invoice.account if invoice else getattr(party, f"account_{setoff.side}_used")
             if allocated:
-                lines.append(self._line(move, setoff, allocated, party, account))
+                lines.append(self._line(move, setoff, allocated, party, invoice.account))
                 payments[invoice] = [lines[-1]]
             if allocated < setoff.cents:
+                # On an account without parties, it would be nobody's.
+                account = invoice.account if invoice and invoice.account.party_required else getattr(party, f"account_{setoff.side}_used")
                 lines.append(self._line(move, setoff, setoff.cents - allocated, party, account))
         Line.save(lines)
         Move.post(Move.browse([move]))
@@ -196,14 +205,20 @@ class Tryton:
     def _invoices(self, domain: list[Any]) -> list[Any]:
         return self._search("account.invoice", [("company", "=", self._company), *domain])
 
-    def _partners_lines(self) -> dict[Any, Item]:
-        """All that are not reconciled."""
-        items = {}
+    def _open_debts(self) -> Iterator[tuple[Any, Side]]:
+        """The lines on payable and receivable accounts that are not reconciled."""
         for side in _SIDES.values():
             domain = [("account.company", "=", self._company), (f"account.type.{side}", "=", True), ("reconciliation", "=", None)]
-            for line in self._search("account.move.line", domain):
-                if line.party and (partner := firm_id_of(line.party)):
-                    items[line] = Item(side, partner, "", SIGN_OF_DEBT[side] * round(100 * (line.debit - line.credit)), self._currency)
+            yield from ((line, side) for line in self._search("account.move.line", domain))
+
+    def _partners_lines(self) -> dict[Any, Item]:
+        """All that are not reconciled. On an account without parties, a line is its invoice's party's."""
+        invoices = self._invoices([("state", "=", "posted"), ("account.party_required", "=", False)])
+        parties = {line: invoice.party for invoice in invoices for line in _open_lines(invoice)}
+        items = {}
+        for line, side in self._open_debts():
+            if (party := line.party or parties.get(line)) and (partner := firm_id_of(party)):
+                items[line] = Item(side, partner, "", _cents(line, side), self._currency)
         return items
 
     def _invoice_of(self, setoff: Setoff) -> Any:
@@ -278,8 +293,25 @@ def _cancelled_payments(invoice: Any) -> list[Any]:
     return [it for it in invoice.payment_lines if it.reconciliation and any(other.origin == it for other in it.reconciliation.lines)]
 
 
+def _cents(line: Any, side: Side) -> int:
+    """A debt is positive."""
+    return SIGN_OF_DEBT[side] * int(round(100 * (line.debit - line.credit)))
+
+
 def _open_cents(invoice: Any) -> int:
-    return SIGN_OF_DEBT[_SIDES[invoice.type]] * int(100 * sum(line.debit - line.credit for line in _open_lines(invoice)))
+    return sum(_cents(line, _SIDES[invoice.type]) for line in _open_lines(invoice))
+
+
+def _first_unpaid(invoice: Any, lines: list[Any]) -> datetime.date | None:
+    """Payments and setoffs that are not reconciled go to the earliest instalments."""
+    left = _open_cents(invoice)
+    first = None
+    for line in sorted((it for it in lines if it.maturity_date), key=lambda it: it.maturity_date, reverse=True):
+        first = line.maturity_date
+        left -= _cents(line, _SIDES[invoice.type])
+        if left <= 0:
+            break
+    return first
 
 
 def _ordered_cents(lines: list[Any]) -> int:
@@ -291,7 +323,7 @@ def _ordered_cents(lines: list[Any]) -> int:
 def _means(lines: list[Any]) -> str:
     """The flags of the module `account_payment`."""
     flags = {"payment_direct_debit": "direct debit", "payment_blocked": "payment blocked"}
-    return next((words for flag, words in flags.items() if any(getattr(line, flag, False) for line in lines)), "")
+    return next((words for flag, words in flags.items() if any(getattr(line, flag, False) for line in lines)), "transfer")
 
 
 def _item(invoice: Any) -> Item:
@@ -308,7 +340,7 @@ def _item(invoice: Any) -> Item:
         ledger_id=invoice.number,
         name=invoice.party.name or "",
         issued=invoice.invoice_date,
-        due=min(dates, default=None),
+        due=_first_unpaid(invoice, lines),
         instalments=tuple(dates),
         is_ordered=bool(ordered),
         means=_means(lines),

@@ -116,9 +116,27 @@ class Baker:
             wizard.form.type = "partial"
             wizard.execute("pay")
 
-    def pay_on_account(self, cents):
+    def enter_in_halves(self, cents, bill_number, first, days_apart=30):
+        term = Model.get("account.invoice.payment_term")(name="In halves")
+        term.lines.new(type="percent", ratio=Decimal("0.5")).relativedeltas.new(days=0)
+        term.lines.new(type="remainder").relativedeltas.new(days=days_apart)
+        term.save()
+        self.enter(cents, bill_number, payment_term=term, payment_term_date=first)
+
+    def enter_an_opening_balance(self, cents):
+        move = Model.get("account.move")(journal=find("account.journal", ("type", "=", "expense"))[0], date=ISSUED)
+        move.lines.new(account=self.accounts["payable"], party=self.mill, credit=Decimal(cents) / 100)
+        move.lines.new(account=self.accounts["expense"], debit=Decimal(cents) / 100)
+        move.click("post")
+
+    def add_payables_without_parties(self):
+        usual = self.accounts["payable"]
+        return new("account.account", name="Suppliers abroad", type=usual.type, company=usual.company, reconcile=True, party_required=False)
+
+    def pay_on_account(self, cents, account_without_parties=None):
         move = Model.get("account.move")(journal=self.bank.journal, date=ISSUED)
-        move.lines.new(account=self.accounts["payable"], party=self.mill, debit=Decimal(cents) / 100)
+        party = None if account_without_parties else self.mill
+        move.lines.new(account=account_without_parties or self.accounts["payable"], party=party, debit=Decimal(cents) / 100)
         move.lines.new(account=self.accounts["cash"], credit=Decimal(cents) / 100)
         move.click("post")
 
@@ -202,10 +220,10 @@ class Mill:
             entry.SetQuantity(gnucash.GncNumeric(1))
             invoice.PostToAccount(self.account("RECEIVABLE" if debtor == BAKER else "PAYABLE"), ISSUED, DUE, "", True, False)
 
-    def pay(self, debtor, number, cents, account="BANK", memo=""):
+    def pay(self, debtor, number, cents, account="BANK", memo="", own_number=""):
         with self.open() as book:
             amount = gnucash.GncNumeric(cents if debtor == BAKER else -cents, 100)
-            self.invoices(book)[debtor, number].ApplyPayment(None, self.account(account), amount, gnucash.GncNumeric(1), ISSUED, memo, "")
+            self.invoices(book)[debtor, number].ApplyPayment(None, self.account(account), amount, gnucash.GncNumeric(1), ISSUED, memo, own_number)
 
     def transfer(self, source, target, cents, date, text=""):
         """As in a register, on no invoice."""

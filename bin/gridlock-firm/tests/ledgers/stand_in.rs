@@ -61,7 +61,7 @@ async fn obey(cooperative: &Cooperative, words: &[String]) -> anyhow::Result<(bo
         }
         "night" => _ = cooperative.night(u64::MAX),
         _ => {
-            for export in words.iter().filter(|word| word.ends_with(".csv")) {
+            for export in words.iter().filter(|word| word.ends_with(".csv") && !word.starts_with("--")) {
                 std::fs::File::open(export)?.set_modified(cooperative.host().now().into())?;
             }
             let stdout = Arc::new(Mutex::new(Vec::new()));

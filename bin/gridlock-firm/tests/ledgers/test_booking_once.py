@@ -5,6 +5,7 @@ import fcntl
 import json
 import os
 import shutil
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 from unittest.mock import patch
@@ -175,6 +176,51 @@ class BookingOnce(TwoFirms):
         self.assertEqual(self.connect([self.mill]), [])
         self.assertEqual(GnuCash(self.mill.file).read()[0], 1)
         self.check(self.mill)
+
+    def test_an_answer_that_is_cancelled_is_asked_for_again(self):
+        for key in self.bill, self.sale:
+            self.pay(key, 300)
+        self.assertIn("say_what_is_booked", self.connect([self.baker]))
+        self.connect([self.baker], "--booked-through=1")
+        Wizard("account.move.cancel", find("account.move", ("journal.code", "=", "GRIDLOCK"))).execute("cancel")
+        self.assertIn("say_what_is_booked", self.connect([self.baker]))
+        self.connect([self.baker], "--booked-through=0")
+        self.check(self.baker)
+
+    def test_an_answer_waits_for_a_ledger_that_is_in_use(self):
+        self.book_by_hand(self.mill)
+        with self.mill.open():
+            self.assertEqual(self.connect([self.mill], "--booked-through=1"), ["in_use"])
+        self.assertEqual(self.connect([self.mill]), [])
+        self.assertEqual(GnuCash(self.mill.file).read()[0], 1)
+
+    def test_a_later_run_that_was_entered_under_its_name_hides_no_earlier_one(self):
+        sale = self.trade(50)
+        with self.mill.open():
+            self.assertEqual(self.connect(self.both), ["in_use"])
+        self.assertEqual(self.night(), 50)
+        for key in self.bill, sale:
+            self.mill.pay(*key, 50, "Gridlock", "Gridlock run 2")
+        self.connect([self.mill], "--booked-through=0")
+        self.connect([self.mill], "--booked-through=1")
+        self.assertEqual(self.connect([self.mill]), [])
+        self.check(self.mill)
+
+    def test_nor_does_one_line_hide_the_rest_of_its_run(self):
+        self.mill.pay(*self.bill, 300, "Gridlock", "Gridlock run 1")
+        self.assertEqual(self.connect([self.mill], "--booked-through=0")[-1:], ["say_what_is_booked"])
+
+    def test_payments_without_the_mark_are_records_until_one_has_it(self):
+        """Release 63808975 set none."""
+        ledger = GnuCash(self.mill.file)
+        for run, is_marked, last in (1, False, 1), (2, True, 2), (3, False, 2):
+            with nullcontext() if is_marked else patch.object(gnucash.Transaction, "SetNotes", lambda *_: None):
+                ledger.book(run, ISSUED, [replace(it, cents=10) for it in self.setoffs(ledger)])
+            self.assertEqual(ledger.read()[0], last)
+
+    def test_known_bug_a_numbered_entry_before_the_first_booking_passes_for_a_record(self):
+        self.mill.pay(*self.bill, 300, "Gridlock", "Gridlock run 2", "7")
+        self.assertEqual(GnuCash(self.mill.file).read()[0], 2, "known bug: a numbered entry passes for an earlier release's record")
 
     def test_a_cancelled_move_does_not_count_as_booked(self):
         ledger = Tryton(self.baker.config, "baker")

@@ -195,6 +195,23 @@ class Ledgers(TwoFirms):
             self.assertEqual(self.connect([firm]), ["refund"])
         self.check(*self.both)
 
+    def test_a_setoff_is_booked_on_an_account_without_parties(self):
+        self.found()
+        bill = self.trade(500, "7", account=self.baker.add_payables_without_parties())
+        self.trade(300)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 300)
+        self.trade(200)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.baker.remainders()[bill], 200)
+        self.assertEqual(self.night(), 200)
+        with undone(self.baker):
+            self.assertEqual(self.connect([self.baker]), [])
+            self.assertEqual((self.baker.remainders(), self.baker.debts()), ({}, {BAKER: 0, MILL: 0}))
+        self.baker.pay(*bill, 50)
+        self.connect([self.baker], "--booked-through=1")
+        self.assertEqual((self.baker.remainders(), self.baker.debts()), ({}, {BAKER: -50, MILL: 0}))
+
     def test_nothing_is_set_off_once_all_is_paid_and_new_invoices_are(self):
         self.found()
         keys = [self.trade(500, "7"), self.trade(300)]

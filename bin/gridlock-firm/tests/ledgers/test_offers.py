@@ -4,11 +4,10 @@ import datetime
 import json
 import warnings
 from dataclasses import replace
-from decimal import Decimal
 from unittest.mock import patch
 
 import gnucash
-from accounts import BAKER, DUE, ISSUED, MILL, Model, new
+from accounts import BAKER, DUE, ISSUED, MILL, new
 from gridlock.gnucash import GnuCash
 from gridlock.items import Item
 from gridlock.ledger import plain, sync
@@ -128,6 +127,26 @@ class Offers(TwoFirms):
         self.assertEqual(self.connect(self.both), [])
         self.assertEqual(self.night(), 500)
 
+    def test_a_payment_beside_an_opening_balance_is_no_refund_and_still_lowers_what_is_offered(self):
+        self.found()
+        self.baker.pay_on_account(900)
+        self.assertEqual(self.connect([self.baker]), ["refund"])
+        self.baker.enter_an_opening_balance(900)
+        self.assertEqual(self.connect([self.baker]), [])
+        self.trade(500, "7")
+        self.trade(500)
+        self.assertNotIn("refund", self.connect(self.both))
+        self.assertEqual(self.night(), 0)
+
+    def test_a_payment_without_a_party_keeps_the_bills_on_its_account_out(self):
+        self.found()
+        account = self.baker.add_payables_without_parties()
+        self.trade(500, "7", account=account)
+        self.trade(300)
+        self.baker.pay_on_account(500, account)
+        self.assertEqual(self.connect(self.both), ["warning"])
+        self.assertEqual(self.night(), 0)
+
     def test_a_national_kind_of_vat_id_matches(self):
         self.found()
         (identifier,) = self.baker.mill.identifiers
@@ -162,12 +181,8 @@ class Offers(TwoFirms):
 
     def test_an_overdue_instalment_does_not_hide_one_that_is_due_tomorrow(self):
         self.found_with_seven_servers()
-        term = Model.get("account.invoice.payment_term")(name="Half at once, half in 30 days")
-        term.lines.new(type="percent", ratio=Decimal("0.5")).relativedeltas.new(days=0)
-        term.lines.new(type="remainder").relativedeltas.new(days=30)
-        term.save()
         for number, cents, first in ("7", 500, datetime.date.today() - datetime.timedelta(29)), ("8", 40, DUE):
-            self.baker.enter(cents, number, payment_term=term, payment_term_date=first)
+            self.baker.enter_in_halves(cents, number, first)
             self.mill.enter(BAKER, number, cents)
             self.open[BAKER, number] = cents
         self.trade(300)

@@ -1,9 +1,10 @@
 """A firm with a connector pays and confirms from Python."""
 
+import datetime
 import warnings
 
 import gridlock
-from accounts import BAKER, MILL, new
+from accounts import BAKER, DUE, MILL, new
 from proteus import Model
 from two_firms import TwoFirms
 
@@ -36,6 +37,7 @@ class Paying(TwoFirms):
         self.baker.enter(100, "debit-1")
         self.trade(200, "ordered-2")
         self.trade(200)
+        self.baker.enter(400, "plain-3")
         lines = {number: Model.get("account.move.line")(it.lines_to_pay[0].id) for (_, number), it in self.baker.invoices().items()}
         lines["debit-1"].payment_direct_debit = True
         lines["debit-1"].save()
@@ -44,9 +46,33 @@ class Paying(TwoFirms):
         new("account.payment", journal=journal, party=self.baker.mill, kind="payable", line=line, amount=line.credit)
         self.assertEqual(self.connect(self.both), [])
         self.assertEqual(self.night(), 0)
+        run = self.firm(BAKER).payment_run(self.folder / "run.csv", due_by=DUE)
+        self.assertEqual((run["pay_cents"], sorted(it["number"] for it in run["left_out"])), (400, ["debit-1", "ordered-2"]))
         # One bill with its amount would be a person's word on it.
         table = [dict(counterparty=MILL, number=number, amount_cents=cents) for number, cents in (("debit-1", 100), ("ordered-2", 200))]
         with self.assertRaises(gridlock.Error) as refused:
             self.firm(BAKER).pay(table, 0)
         verdicts = {it["number"]: it.get("code") or it["pay_cents"] for it in refused.exception.report["bills"]}
         self.assertEqual(verdicts, {"debit-1": "direct_debit", "ordered-2": 200})
+
+    def test_a_bill_that_is_no_longer_blocked_is_paid(self):
+        self.enterContext(warnings.catch_warnings(record=True))
+        self.found()
+        self.baker.enter(100, "7")
+        line = Model.get("account.move.line")(self.baker.invoices()[BAKER, "7"].lines_to_pay[0].id)
+        for is_blocked in True, False:
+            line.payment_blocked = is_blocked
+            line.save()
+            self.assertEqual(self.connect([self.baker]), [])
+        self.assertEqual(self.firm(BAKER).payment_run(self.folder / "run.csv", due_by=DUE)["pay_cents"], 100)
+
+    def test_a_bill_is_due_with_its_first_unpaid_instalment(self):
+        self.enterContext(warnings.catch_warnings(record=True))
+        self.found()
+        today = datetime.date.today()
+        for number, days_apart in ("1", 11), ("2", 30), ("3", 90), ("4", 30):
+            self.baker.enter_in_halves(1000 * int(number), number, today - datetime.timedelta(10), days_apart)
+        self.baker.pay(BAKER, "4", 2500)
+        self.assertEqual(self.connect([self.baker]), [])
+        run = self.firm(BAKER).payment_run(self.folder / "run.csv", due_by=today)
+        self.assertEqual(sorted(it["number"] for it in run["bills"]), ["1", "2", "3"])

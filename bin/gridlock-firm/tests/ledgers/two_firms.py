@@ -80,8 +80,8 @@ class TwoFirms(unittest.TestCase):
         keys = [f"--key={self.folder}/coop/server-{i}/identity.key" for i in range(1, 6)]
         subprocess.run([PROGRAM, "charter", *words, f"--charter={self.folder}/coop/charter.toml", *keys], check=True, stdout=subprocess.DEVNULL)
 
-    def trade(self, cents, mills_number=None):
-        key = (BAKER if mills_number else MILL, self.baker.enter(cents, mills_number))
+    def trade(self, cents, mills_number=None, **in_tryton):
+        key = (BAKER if mills_number else MILL, self.baker.enter(cents, mills_number, **in_tryton))
         self.mill.enter(*key, cents)
         self.open[key] = cents
         return key
