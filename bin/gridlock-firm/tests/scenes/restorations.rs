@@ -236,7 +236,10 @@ fn an_invoice_that_is_wholly_set_off_waits_for_nothing() {
 fn nothing_answers_for_a_restore_before_the_firm_has_been_told_of_it() {
     let (a, backup) = backed_up();
     a.cooperative.restore_from(&backup);
-    for line in ["confirm --all", "confirm --all", "confirm --counterparty B --number 2"] {
+    let undos = ["withdraw --undo --all", "withdraw --undo --counterparty B --number 2"];
+    for line in
+        undos.into_iter().chain(["confirm --all", "confirm --all", "confirm --counterparty B --number 2"])
+    {
         assert_eq!(a.error_of(line), "restoration");
     }
     assert_eq!(held_back(&a.run("send")), ["1", "2", "3"]);

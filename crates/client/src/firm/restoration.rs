@@ -123,7 +123,7 @@ impl Firm {
         // Later members may have the places of lost ones.
         self.directory.write_members(&[])?;
         let mut unaware = self.queue_with(&[])?;
-        unaware.retain(|entry| matches!(entry.change, Change::Confirm(_)));
+        unaware.retain(|entry| is_a_word(&entry.change));
         unaware.iter().try_for_each(|entry| self.remove_entry(&entry.name))?;
         if unaware.is_empty() { Ok(()) } else { Err(Error::UnreadRestoration) }
     }
@@ -131,7 +131,7 @@ impl Firm {
     /// A confirmation answers for a restoration, so the firm must have been shown that first.
     pub(super) fn check_restoration_is_read(&self, change: &Change) -> Result<(), Error> {
         let is_unread = |news: &News| matches!(news, News::Restoration { .. });
-        if matches!(change, Change::Confirm(_)) && self.news()?.iter().any(is_unread) {
+        if is_a_word(change) && self.news()?.iter().any(is_unread) {
             return Err(Error::UnreadRestoration);
         }
         Ok(())
@@ -180,4 +180,9 @@ impl Firm {
     fn gap_after(&self, made_for: Option<RunId>) -> Option<Gap> {
         self.charter().gaps().next_back().filter(|gap| made_for < Some(gap.before))
     }
+}
+
+/// Whether it says that invoices are open, and so would end their wait after a restoration.
+fn is_a_word(change: &Change) -> bool {
+    matches!(change, Change::Confirm(_) | Change::Undo(_))
 }
