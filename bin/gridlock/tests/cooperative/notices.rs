@@ -150,6 +150,31 @@ fn a_statement_has_its_own_notice_if_two_servers_missed_its_run_and_a_third_is_d
     assert_eq!(run, Some(RunId::FIRST), "known bug: a server that was down until a refresh has no roots");
 }
 
+/// Server 7 has no roots of run 2, so with two others down that gets neither five signatures nor three refusals.
+#[test]
+fn a_statement_that_cannot_be_attested_costs_no_earlier_one_its_notice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) =
+        &Logs(workdir.found(Limits { refresh_every_runs: 3, ..Limits::default() }, &["A", "B"]));
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    let roots = cluster.server_dir(ServerId::ALL[6]).join("data/runs/roots/1");
+    workdir.until(7, |status| status["published"] == 1 && roots.exists());
+    cluster.kill(&ServerId::ALL[6..]);
+    (2..=3).for_each(|run| _ = workdir.clear("A", run));
+    cluster.start_all().unwrap();
+    workdir.until(7, |status| status["health"] == "Serving" && status["refreshed"] == 3);
+    cluster.kill(&ServerId::ALL[..2]);
+
+    let firm = Firm::open(&dir.path().join("B")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        firm.recover().await.unwrap();
+        firm.clone().with_timeout(Duration::from_secs(10)).fetch_attestations().await.unwrap_err();
+    });
+    assert_eq!(firm.notice(RunId::FIRST, "a").unwrap().run, RunId::FIRST);
+}
+
 /// Once the seeds are gone, every root of three servers rots. So does each copy of those but the last server's.
 #[test]
 fn a_statement_has_its_own_notice_after_its_roots_have_rotted() {

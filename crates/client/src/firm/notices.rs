@@ -2,34 +2,47 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use futures::future::join_all;
 use gridlock_book::{Told, normalise_firm_id};
 use gridlock_protocol::{Attested, Dateline, FirmId, Notice, Refusal, RunId};
 
 use super::Firm;
 use crate::{Error, rules::Key};
 
+/// Statements that too few servers can attest come in rows, and each takes the whole time limit.
+const AT_ONCE_AFTER_A_FAILURE: usize = 8;
+
 impl Firm {
     /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch, since
-    /// asking only after a setoff would tell the servers of it.
+    /// asking only after a setoff would tell the servers of it. One that fails keeps no other from being asked for.
     pub async fn fetch_attestations(&self) -> Result<(), Error> {
         self.check_trusting_period()?;
-        let mut newest = None;
-        for run in self.directory.runs()?.into_iter().rev() {
-            if self.directory.attestations(run).is_ok() {
-                continue;
+        let mut due = self.directory.runs()?;
+        due.retain(|&run| self.directory.attestations(run).is_err());
+        let (mut newest, mut failure) = (None, None);
+        while !due.is_empty() {
+            let at_once = if failure.is_some() { AT_ONCE_AFTER_A_FAILURE } else { 1 };
+            let runs = due.split_off(due.len().saturating_sub(at_once));
+            let ask = |run| async move { (run, self.attestations(run).await) };
+            for (run, outcome) in join_all(runs.into_iter().rev().map(ask)).await {
+                let attested = match outcome {
+                    Ok(attested) => Some(attested),
+                    Err(Error::Refused(Refusal::NotKept)) => None,
+                    Err(error) => {
+                        failure.get_or_insert(error);
+                        continue;
+                    }
+                };
+                self.store_charter()?;
+                newest = newest.or(attested.clone());
+                self.directory.write_attestations(run, attested)?;
             }
-            let attested = match self.attestations(run).await {
-                Err(Error::Refused(Refusal::NotKept)) => None,
-                outcome => Some(outcome?),
-            };
-            self.store_charter()?;
-            newest = newest.or(attested.clone());
-            self.directory.write_attestations(run, attested)?;
         }
         self.renew_attestations().await?;
-        match newest {
-            Some(newest) => self.complete_attestations(&newest).await,
-            None => Ok(()),
+        match (failure, newest) {
+            (Some(error), _) => Err(error),
+            (None, Some(newest)) => self.complete_attestations(&newest).await,
+            (None, None) => Ok(()),
         }
     }
 
@@ -37,7 +50,8 @@ impl Firm {
     /// first statement that they no longer attest.
     async fn renew_attestations(&self) -> Result<(), Error> {
         for run in self.directory.runs()?.into_iter().rev() {
-            if self.directory.attestations(run)?.is_some_and(|old| old.epoch < self.charter().epoch()) {
+            let old = self.directory.attestations(run).ok().flatten();
+            if old.is_some_and(|old| old.epoch < self.charter().epoch()) {
                 let Ok(renewed) = self.attestations(run).await else { break };
                 self.store_charter()?;
                 self.directory.write_attestations(run, Some(renewed))?;
