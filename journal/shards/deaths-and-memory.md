@@ -25,11 +25,12 @@
 4. **Only a death while taking part counts,** and the first changes nothing. After two in a run, a server asks for one shard on each of its machines, which is its lightest load.
 5. **Nobody gives up workers that it needs:** by its limit never, and after two deaths only for another's limit.
 6. **Untried servers elsewhere count only against an untried committee.** One that has wasted time sits only if no untried five have come, whatever they say on the run port. A member that an untried committee would overload leaves it at once, and does not die.
-7. **A pause** begins at the third death without a checkpoint. It is 2 s, or a minute where the forecast is beyond the limit, and grows fourfold only after it has been sat out in vain.
+7. **A pause** begins at the third death without a checkpoint. It is 2 s, or a minute where the forecast is beyond the limit, and grows fourfold only after it has been sat out in vain. A run that adds under 64 MiB has none: a model that read these rules saw that they had lost that one of 63808975, and that six crashes could stop a tiny night for minutes.
 
 Liars still cannot lower the shards while the honest five are untried and come in time, since a committee with waste is then not selected. They cannot keep the shards high for more than one attempt of each committee. No message and no rule of the log has changed.
 
 ## What is left
 
 Rule 2 is a look, and no bound: one allocation can pass the limit between two looks, and `ulimit` refuses address space before it is resident. Workers do not look. It was tested with a feigned size, and never under a real control group.
+Under rule 7, crashes for any reason at one point of a larger run still make the pause grow, since they look like the kills of another program.
 Rule 3 follows a guess at [the peak at full size](../measurements/the-forecast-against-real-nights.md#memory), which was not measured again. The forecast is unchanged.

@@ -16,6 +16,8 @@ const BYTES_OF_A_FURTHER_SHARD: u64 = 220 << 20;
 const PUBLIC_BYTES_A_SLOT: u64 = 40;
 /// What the input or a checkpoint takes as shares, at most.
 const BYTES_A_SLOT_TO_GET_READY: u64 = 160;
+/// A run that adds less is not what a server dies of, unless its limit is known to be too low.
+const BYTES_OF_A_TRIFLE: u64 = 64 << 20;
 /// A member leaves this part of its limit for what it takes between two looks.
 const SPARE_PART: u64 = 32;
 
@@ -32,6 +34,10 @@ pub(crate) struct MemoryNeed {
 impl MemoryNeed {
     pub fn is_beyond_the_limit(self) -> bool {
         self.limit_bytes.is_some_and(|limit| self.bytes > limit)
+    }
+
+    pub fn is_a_trifle(self) -> bool {
+        self.bytes <= BYTES_OF_AN_IDLE_SERVER + BYTES_OF_A_TRIFLE
     }
 
     /// Fails if there is no hope, so that the run kills no server. The forecast is generous, but half of what it adds to an
