@@ -191,6 +191,17 @@ fn after_a_restoration_nothing_is_offered_or_released_until_the_accounts_are_res
 }
 
 #[test]
+#[should_panic(expected = "known bug: old copies offer a deposit that has been paid out")]
+fn a_deposit_that_was_paid_out_is_not_offered_after_the_servers_were_put_back() {
+    let fund = fund();
+    let copy = fund.cooperative.back_up();
+    fund.fund([600, 600, 0], "0");
+    assert_eq!(fund.cash_rows()[0], 0);
+    fund.cooperative.restore(&copy);
+    assert_eq!(fund.cash_rows()[0], 0, "known bug: old copies offer a deposit that has been paid out");
+}
+
+#[test]
 fn so_too_after_the_servers_were_put_back_a_new_key_or_erased_statements() {
     let put_back = fund();
     let copy = put_back.cooperative.back_up();

@@ -348,3 +348,14 @@ fn a_member_that_has_the_place_of_a_lost_one_is_listed() {
     a.cooperative.restore_from(&backup);
     assert!(lists("NEW"));
 }
+
+#[test]
+#[should_panic(expected = "known bug: a debtor who has missed a lost run pays its setoff again")]
+fn a_setoff_of_a_lost_run_is_not_paid() {
+    let (a, backup) = backed_up();
+    a.night("1=4 >3=4");
+    a.cooperative.restore_from(&backup);
+    answer(&a);
+    let cents = a.run("pay --counterparty B --number 1")["pay_cents"].take();
+    assert_eq!(cents, 500, "known bug: a debtor who has missed a lost run pays its setoff again");
+}

@@ -209,3 +209,27 @@ fn an_old_copy_of_the_firms_own_folder_raises_no_alarm() {
     assert_eq!(laptop.run("status")["is_saved"], true);
     assert_eq!(laptop.run("accept-restore")["accepted"], Value::Null);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a withdrawn bill is on offer again until its firm calls")]
+fn a_book_that_was_replaced_does_not_stand_again() {
+    let (a, backup) = backed_up();
+    a.withdraw("1");
+    a.cooperative.restore(&backup);
+    assert_eq!(a.offered("1"), 0, "known bug: a withdrawn bill is on offer again until its firm calls");
+}
+
+#[test]
+#[should_panic(expected = "known bug: another computer's later books hide that one was lost")]
+fn nor_do_another_computers_books_beyond_the_number_of_a_lost_one_hide_that() {
+    let (a, backup) = backed_up();
+    a.withdraw("1");
+    a.cooperative.restore(&backup);
+    let laptop = a.recovered("laptop");
+    ["1=10 >2=9", "1=10 >2=8", "1=10 >2=7"].into_iter().for_each(|rows| _ = laptop.send(rows));
+    let status = a.attempt("status").pop().unwrap();
+    assert_eq!(
+        status["error"]["code"], RESTORED,
+        "known bug: another computer's later books hide that one was lost"
+    );
+}

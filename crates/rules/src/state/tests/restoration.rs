@@ -151,3 +151,27 @@ fn a_key_can_be_replaced_although_a_restoration_has_lost_the_cuts_that_a_lower_l
     assert!(!re_enrol(&mut coop, 0, |member| member.max_slots += 16));
     assert!(re_enrol(&mut coop, 0, |member| member.key = fixtures::firm(0, 1).0.key));
 }
+
+#[test]
+#[should_panic(expected = "known bug: the backup from before a readmission passes for the newer")]
+fn points_of_one_run_are_ordered_as_they_came() {
+    let mut coop = at_a_point();
+    assert!(re_enrol(&mut coop, 0, |member| member.is_suspended = true));
+    let earlier = coop.state.keys_replaced_and_firms_suspended();
+    assert!(re_enrol(&mut coop, 0, |member| member.is_suspended = false));
+    assert!(
+        coop.state.keys_replaced_and_firms_suspended() > earlier,
+        "known bug: the backup from before a readmission passes for the newer"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: a key that was replaced since the backup works again")]
+fn a_replaced_key_stays_replaced() {
+    let mut coop = at_a_point();
+    let (point, new_key) = (coop.state.clone(), fixtures::firm(0, 1).0.key);
+    assert!(re_enrol(&mut coop, 0, |member| member.key = new_key));
+    let coop = restored(Cooperative { state: point, ..coop }, FIRST);
+    let key = coop.state.firm(fixtures::firm(0, 0).1.tag).unwrap().member.key;
+    assert!(key == new_key, "known bug: a key that was replaced since the backup works again");
+}
