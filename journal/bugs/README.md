@@ -34,6 +34,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Seeds that a server was erasing were called damaged](erased-seeds-were-called-damaged.md)
 - [One file that could not be erased kept a server from erasing the others](one-file-stopped-all-erasure.md)
 - [After a restore from a backup, a book's seeds could outlive every refresh](restored-seeds-outlived-a-refresh.md)
+- [A stopped server's backup wrote to its disk, and could lack a key or erase roots](a-stopped-servers-backup.md) (partly open)
 - [A lost book stopped every refresh, even after it was replaced](a-lost-book-stopped-every-refresh.md)
 
 ### The log
@@ -159,6 +160,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A thief of the key could lock a firm out, or falsify its statement](thief-locked-a-firm-out.md) (partly open)
 - [A thief could have every later invoice held back, for good](a-thief-had-every-invoice-asked-about.md)
 - [A thief's pay day outlasts the stolen key](a-thiefs-pay-day-outlasts-the-key.md)
+- [One statement that could not be attested cost all earlier ones their notices](one-statement-blocked-older-notices.md)
 - [A charter from before an amendment misdated a notice](an-old-charter-misdated-a-notice.md)
 - [After a key was replaced, each sending from the old folder took minutes](sendings-took-minutes-after-a-new-key.md)
 - [Outside a firm's folder, a charter of any age was trusted](old-charter-outside-a-firms-folder.md)

@@ -25,7 +25,7 @@ pub mod store;
 pub use gridlock_consensus::halt::Halted;
 
 pub use self::process::{
-    BackupError, Handler, Middleware, Proposal, Restore, ServerDir, ServerError, Settings, TELL,
+    BackedUp, BackupError, Handler, Middleware, Proposal, Restore, ServerDir, ServerError, Settings, TELL,
     agreed_seconds, allow_many_connections, run, run_with, work,
 };
 pub use self::store::StoreError;

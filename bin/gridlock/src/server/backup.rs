@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use gridlock_protocol::{Health, QUORUM, RestorePoint, RunId, WITNESSES};
-use gridlock_server::{Proposal, Restore, ServerDir};
+use gridlock_server::{BackedUp, Proposal, Restore, ServerDir};
 use jiff::Timestamp;
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -51,11 +51,17 @@ pub struct RestoreArgs {
 pub fn back_up(args: &BackupArgs, json: bool) -> anyhow::Result<()> {
     let dir = ServerDir::new(&args.dir);
     let published = tokio::runtime::Runtime::new()?.block_on(last_published(&dir))?;
-    let run = dir.back_up(&args.to, published)?;
+    let BackedUp { run, is_checked } = dir.back_up(&args.to, published)?;
     if json {
-        println!("{}", json!({ "run": run, "backup": args.to }));
+        println!("{}", json!({ "run": run, "backup": args.to, "is_checked": is_checked }));
     } else {
         println!("{} has the cooperative as of run {run}, and was read through.", args.to.display());
+        if !is_checked {
+            println!(
+                "It could not be checked that this is the newest, since fewer than four peers confirm it. They may have a \
+                 later run or a replaced key: ask their operators."
+            );
+        }
     }
     Ok(())
 }

@@ -218,7 +218,9 @@ fn become_owner_of(dir: &ServerDir) -> anyhow::Result<()> {
     if user == 0 {
         return Ok(());
     }
-    if let Ok(data) = open(folder.as_fd(), "data".as_ref(), OFlags::DIRECTORY | OFlags::NOFOLLOW) {
+    if let Ok(data) = open(folder.as_fd(), "data".as_ref(), OFlags::DIRECTORY | OFlags::NOFOLLOW)
+        && fstat(&data).with_context(named)?.st_uid != user
+    {
         fchown(data, Some(user), Some(group)).with_context(|| dir.data_path().display().to_string())?;
     }
     Err(once_more(THIS_PROGRAM.into()).uid(user).gid(group).exec())

@@ -1,13 +1,14 @@
 //! The drill of `docs/back-up-and-restore.md`, on seven real servers. `tests/promises.rs` plays the nights that follow.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use gridlock_client::SealedBook;
 use gridlock_cluster::Cluster;
-use gridlock_protocol::{Digest, Limits, ServerId, decode};
+use gridlock_protocol::{Digest, Endorsed, Limits, RestorePoint, ServerId, decode};
 use gridlock_sharing::{HeldSeeds, Pair, Seed};
 use serde_json::{Value, json};
 
@@ -122,6 +123,99 @@ fn a_backup_has_the_newest_run_and_keys_although_a_snapshot_has_skipped_them() {
     workdir.run("firm recover --dir new-A").unwrap();
     assert_eq!(workdir.error_of("firm recover --dir A"), "wrong_key");
     assert_eq!(workdir.send("B", "receivable,a,1,100.00", "").unwrap()["is_suspended"], true);
+}
+
+/// When each file and folder was last changed in any way.
+fn stamps(path: &Path) -> BTreeMap<PathBuf, (i64, i64)> {
+    let about = path.symlink_metadata().unwrap();
+    let inside = fs::read_dir(path).into_iter().flatten().flat_map(|entry| stamps(&entry.unwrap().path()));
+    inside.chain([(path.into(), (about.ctime(), about.ctime_nsec()))]).collect()
+}
+
+#[test]
+fn a_stopped_server_is_only_read_and_its_backup_is_checked_against_the_peers() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, workdir) = (dir.path(), Workdir(dir.path()));
+    let cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let back_up =
+        |server: u8, to: &str| workdir.run(&format!("server backup --dir coop/server-{server} --to {to}"));
+    let is_checked = |server, to| back_up(server, to).is_ok_and(|it| it["is_checked"] == true);
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    until_status(&workdir, |_| is_checked(7, "running"));
+    cluster.kill(&ServerId::ALL[6..]);
+    let stopped = cluster.server_dir(ServerId::ALL[6]);
+    let before = stamps(&stopped);
+    assert!(is_checked(7, "stopped"));
+    assert_eq!(stamps(&stopped), before);
+
+    let made = workdir.run(&format!("firm init --dir new-A --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+    let point = |backup: &str| {
+        decode::<Endorsed<RestorePoint>>(&fs::read(dir.join(backup).join("point")).unwrap()).unwrap().message
+    };
+    until_status(&workdir, |_| is_checked(1, "new") && point("new") != point("stopped"));
+    assert!(back_up(7, "stopped").unwrap_err().contains("a replaced key"));
+    workdir.clear("B", 2);
+    until_status(&workdir, |servers| servers[..6].iter().all(|it| it["status"]["published"] == 2));
+    assert!(back_up(7, "stopped").unwrap_err().contains("has run 1, but run 2 is published"));
+    cluster.kill(&ServerId::ALL);
+    let alone = back_up(7, "stopped").unwrap();
+    assert_eq!((&alone["run"], &alone["is_checked"]), (&json!(1), &json!(false)));
+}
+
+/// Server 7 has its point, and no roots: so has a new disk, for a while.
+#[test]
+fn a_server_without_roots_spoils_no_backup_and_no_restore() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, workdir) = (dir.path(), Workdir(dir.path()));
+    let cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let back_up = |to: &str| workdir.run(&format!("server backup --dir coop/server-7 --to {to}"));
+    let roots_in = |folder: &str| files_under(&dir.join(folder)).len();
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    until_status(&workdir, |_| back_up("intact").is_ok() && roots_in("intact/roots") == 7);
+    cluster.kill(&ServerId::ALL);
+    for roots in ["roots", "roots-of-peers"] {
+        fs::remove_dir_all(dir.join("coop/server-7/data/runs").join(roots)).unwrap();
+    }
+    back_up("intact").unwrap();
+    assert_eq!(roots_in("intact/roots"), 7);
+
+    assert!(back_up("lacking").unwrap_err().contains("roots"));
+    workdir
+        .run("server restore --dir coop/server-1 --from lacking --from intact --proposal restore.json --sign")
+        .unwrap();
+    assert_eq!(roots_in("coop/server-1/data/runs/roots-of-peers"), 6);
+}
+
+#[test]
+#[should_panic(expected = "known bug: no key is backed up between a restore and its first night")]
+fn a_key_that_is_replaced_just_after_a_restore_is_backed_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &["A"]);
+    let back_up = || workdir.run("server backup --dir coop/server-7 --to backup");
+    workdir.send("A", "payable,b,1,100.00", " --booked-through 0").unwrap();
+    workdir.clear("A", 1);
+    until_status(&workdir, |_| back_up().is_ok());
+    cluster.kill(&ServerId::ALL);
+    for words in [" --from backup --sign", ""] {
+        for server in 1..=5 {
+            workdir
+                .run(&format!("server restore --dir coop/server-{server} --proposal restore.json{words}"))
+                .unwrap();
+        }
+    }
+    cluster.start_all().unwrap();
+    until_all_seven(&workdir, |it| it["open_run"] != 2 && it["health"] == "Serving");
+    workdir.run(&format!("charter update {CHARTER}")).unwrap();
+    let made = workdir.run(&format!("firm init --dir new-A --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+
+    // Server 7 has kept its disk, and must not pass the old point off as the present.
+    let outcome = back_up().inspect_err(|error| assert!(error.contains("before the restore"), "{error}"));
+    assert!(outcome.is_ok(), "known bug: no key is backed up between a restore and its first night");
 }
 
 #[test]

@@ -24,7 +24,7 @@ use gridlock_rules::pledge::Pledge;
 
 use super::files::replace;
 use super::{ServerError, Settings, format};
-use crate::store::{BySize, FjallStore, StoreError};
+use crate::store::{BySize, FjallStore, ReadOnlyStore, StoreError};
 use gridlock_consensus::log;
 use gridlock_rules::state::SMALL_BOOK_BYTES;
 
@@ -162,7 +162,7 @@ impl ServerDir {
         [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId, Data::Point]
             .into_iter()
             .try_for_each(|part| self.set_aside(part))?;
-        format::note(&self.data_path()).map_err(at(&self.data_path()))
+        self.note_format()
     }
 
     /// Fails unless `data/` was founded or recovered. Where its disk is not mounted, there is an empty folder.
@@ -283,12 +283,25 @@ impl ServerDir {
     pub(super) fn lock(&self) -> Result<File, ServerError> {
         let path = self.pid_path();
         let file = File::options().write(true).create(true).truncate(false).open(&path).map_err(at(&path))?;
+        self.wait_for_the_lock(|| file.try_lock()).map(|()| file)
+    }
+
+    /// Keeps a server from starting, and writes nothing. There is no lock where none has run.
+    pub(super) fn lock_to_read(&self) -> Result<Option<File>, ServerError> {
+        let file = match File::open(self.pid_path()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file.map_err(at(&self.pid_path()))?,
+        };
+        self.wait_for_the_lock(|| file.try_lock_shared()).map(|()| Some(file))
+    }
+
+    fn wait_for_the_lock(&self, try_lock: impl Fn() -> Result<(), TryLockError>) -> Result<(), ServerError> {
         // A process that has just been killed may take a moment to let go.
         for _ in 0..100 {
-            match file.try_lock() {
-                Ok(()) => return Ok(file),
+            match try_lock() {
+                Ok(()) => return Ok(()),
                 Err(TryLockError::WouldBlock) => std::thread::sleep(std::time::Duration::from_millis(50)),
-                Err(TryLockError::Error(error)) => return Err(at(&path)(error)),
+                Err(TryLockError::Error(error)) => return Err(at(&self.pid_path())(error)),
             }
         }
         Err(ServerError::AlreadyRunning(self.0.clone()))
@@ -302,6 +315,11 @@ impl ServerDir {
                 return Err(ServerError::LaterRelease { path, version: version.into() });
             }
         }
+        Ok(())
+    }
+
+    /// Call it before anything is written.
+    pub(super) fn note_format(&self) -> Result<(), ServerError> {
         format::note(&self.data_path()).map_err(at(&self.data_path()))
     }
 
@@ -349,6 +367,12 @@ impl ServerDir {
             large: FjallStore::open_for_large_books(&dir.join(LARGE_BOOKS))?,
             small_bytes: SMALL_BOOK_BYTES as usize,
         })
+    }
+
+    /// The stores of small and of large books. Nothing is written here.
+    pub(super) fn read_books(&self) -> Result<Vec<ReadOnlyStore>, StoreError> {
+        let dir = self.data(Data::Books);
+        [&dir, &dir.join(LARGE_BOOKS)].into_iter().map(|dir| ReadOnlyStore::open(dir)).collect()
     }
 
     fn make_data_dir(&self) -> Result<(), ServerError> {

@@ -31,7 +31,7 @@ use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
-pub use self::backup::{BackupError, Proposal, Restore};
+pub use self::backup::{BackedUp, BackupError, Proposal, Restore};
 pub use self::dir::ServerDir;
 use self::dir::{Data, SNAPSHOT_EVERY_BYTES};
 pub use self::error::ServerError;
@@ -81,6 +81,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     settings.check(&dir.given_charter()?, swap::is_possible())?;
     let _claim = dir.claim()?;
     dir.check_formats()?;
+    dir.note_format()?;
     dir.check_charter(charter.id())?;
     allow_many_connections();
     forbid_core_dumps();

@@ -4,6 +4,7 @@ mod by_size;
 mod compaction;
 mod journal;
 mod on_fjall;
+mod read_only;
 mod reclaim;
 mod values;
 mod verify;
@@ -12,6 +13,7 @@ pub use gridlock_platform::disk::{Batch, Failure, Store, StoreError};
 
 pub use self::by_size::BySize;
 pub use self::on_fjall::FjallStore;
+pub use self::read_only::ReadOnlyStore;
 
 fn failed(error: impl ToString) -> StoreError {
     StoreError::Failed(error.to_string())

@@ -16,7 +16,7 @@ use crate::books::{Books, Record};
 use crate::process::dir::ServerDir;
 use crate::process::error::ServerError;
 use crate::process::files::named;
-use crate::store::{BySize, FjallStore, Store};
+use crate::store::ReadOnlyStore;
 
 /// For a start, or for one book.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(120);
@@ -61,7 +61,7 @@ fn listen(dir: &ServerDir) -> io::Result<UnixListener> {
 /// Where a backup reads books.
 pub(super) enum BookSource {
     Running(UnixStream),
-    Stopped { store: Box<BySize<FjallStore>>, _lock: File },
+    Stopped { stores: Vec<ReadOnlyStore>, _lock: Option<File> },
 }
 
 impl BookSource {
@@ -78,12 +78,12 @@ impl BookSource {
             }
             let may_wait = began.elapsed() < SERVER_TIMEOUT;
             if !(may_wait && dir.has_a_live_server()) {
-                match dir.lock() {
+                match dir.lock_to_read() {
                     Err(ServerError::AlreadyRunning(_)) if may_wait => {}
                     lock => {
                         let _lock = lock?;
                         dir.check_formats()?;
-                        return Ok(Self::Stopped { store: dir.open_books()?.into(), _lock });
+                        return Ok(Self::Stopped { stores: dir.read_books()?, _lock });
                     }
                 }
             }
@@ -97,8 +97,9 @@ impl BookSource {
                 let answer = write_record(server, &encode(&key)).and_then(|()| read_record(server));
                 named("the running server".as_ref(), answer.map_err(|_| ErrorKind::BrokenPipe.into()))?
             }
-            Self::Stopped { store, .. } => {
-                store.get(&Record::Contents.of(key)).map_err(io::Error::other)?.unwrap_or_default().into()
+            Self::Stopped { stores, .. } => {
+                let found = stores.iter().find_map(|store| store.get(&Record::Contents.of(key)).transpose());
+                found.transpose().map_err(io::Error::other)?.unwrap_or_default().into()
             }
         };
         let missing = || io::Error::new(ErrorKind::NotFound, format!("the server lacks the book {}", key.1));

@@ -27,6 +27,18 @@ pub enum BackupError {
         /// What it lacks.
         published: RunId,
     },
+    /// Three peers have another point, and not of an earlier run.
+    #[error(
+        "the backup now has run {0}, but three peers have a later run, a replaced key or a suspension that it lacks. Try \
+         again once this server has caught up"
+    )]
+    Superseded(RunId),
+    /// Servers make no point between a restoration and the next publication.
+    #[error(
+        "the backup now has run {0}, as it was before the restore. Keys that were replaced since then can be backed up only \
+         once the next run is published"
+    )]
+    BeforeTheRestore(RunId),
     /// No firm could give notice of the run after a restore.
     #[error(
         "the backup now has run {0}, but not the five servers' roots that its notices take. Try again once five servers serve"

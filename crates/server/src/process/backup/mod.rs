@@ -4,6 +4,7 @@
 mod books;
 mod error;
 mod folder;
+mod peers;
 mod point;
 mod restore;
 mod roots;
@@ -13,3 +14,4 @@ pub(super) use self::books::serve_books;
 pub use self::error::BackupError;
 pub(super) use self::point::keep_points;
 pub use self::restore::{Proposal, Restore};
+pub use self::take::BackedUp;

@@ -192,11 +192,14 @@ impl Restore {
 
         self.dir.set_all_aside()?;
         self.install_files(&backup, &state, &blobs, &packs)?;
-        let runs = self.dir.data(Data::Runs);
-        for [on_server, in_backup] in roots::folders(&self.charter, self.dir.key()?.public(), &runs, &backup)
-        {
-            roots::mirror(&in_backup, &on_server, point.run)?;
-        }
+        let (runs, me) = (self.dir.data(Data::Runs), self.dir.key()?.public());
+        let add_roots = |backup: &Folder| {
+            let folders = roots::folders(&self.charter, me, &runs, backup);
+            folders.iter().try_for_each(|[on_server, in_backup]| roots::add(in_backup, on_server, point.run))
+        };
+        // No hash names them, so an intact backup may lack some that another has.
+        backups.iter().for_each(|other| _ = add_roots(other));
+        add_roots(&backup)?;
         self.dir.store_charter(&self.charter)?;
         self.install_log(&restored, &state, check_the_clock)
     }

@@ -1,7 +1,7 @@
 //! `gridlock server backup`.
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use gridlock_protocol::{Charter, QUORUM, RunId, Succession};
@@ -10,18 +10,27 @@ use gridlock_runner::blobs_of_results;
 use super::books::BookSource;
 use super::error::BackupError;
 use super::folder::{BLOBS, BOOKS, Folder, Pack};
-use super::roots;
+use super::{peers, roots};
 use crate::process::dir::{Data, ServerDir};
 
 /// For how long it waits for what a running server may still be fetching.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(250);
 
+/// What a backup has.
+pub struct BackedUp {
+    /// The last run.
+    pub run: RunId,
+    /// Whether five servers know no later run, key or suspension. Too few may have answered.
+    pub is_checked: bool,
+}
+
 impl ServerDir {
-    /// Brings the backup in `to` up to the last published run, and gives that. It reads the whole backup through, and
-    /// copies what is missing or damaged. The server may be running, and never waits for it. If it fails or is killed,
-    /// the backup stays as it was. It also fails if all that it could copy lacks the `published` run, or that run's notices.
-    pub fn back_up(&self, to: &Path, published: Option<RunId>) -> Result<RunId, BackupError> {
+    /// Brings the backup in `to` up to the last published run. It reads the whole backup through, and copies what is
+    /// missing or damaged. The server may be running, and never waits for it. Nothing is written to its folder. If this
+    /// fails or is killed, the backup loses nothing. It also fails if all that it could copy lacks the `published` run, or
+    /// that run's notices, or what the peers have.
+    pub fn back_up(&self, to: &Path, published: Option<RunId>) -> Result<BackedUp, BackupError> {
         self.check_data()?;
         let mut first_failure = None;
         loop {
@@ -29,7 +38,9 @@ impl ServerDir {
             let outcome = self.copy_to(&Folder(to.into()), &mut books, published);
             let may_pass = match &outcome {
                 Err(BackupError::NoPoint) => self.data(Data::Point).exists() || published.is_some(),
-                Err(BackupError::Behind { .. } | BackupError::LacksRoots(_)) => true,
+                Err(BackupError::Behind { .. } | BackupError::Superseded(_) | BackupError::LacksRoots(_)) => {
+                    true
+                }
                 Err(BackupError::File(error)) => {
                     matches!(
                         error.kind(),
@@ -53,7 +64,7 @@ impl ServerDir {
         backup: &Folder,
         books: &mut BookSource,
         published: Option<RunId>,
-    ) -> Result<RunId, BackupError> {
+    ) -> Result<BackedUp, BackupError> {
         let (own, runs, charter) =
             (Folder(self.data(Data::Point)), Folder(self.data(Data::Runs)), self.charter()?);
         let point =
@@ -82,24 +93,30 @@ impl ServerDir {
         blobs.iter().try_for_each(|&blob| backup.take_blob(&runs, blob))?;
         let packs = Pack::all_of(&state);
         packs.iter().try_for_each(|pack| backup.take_pack(pack, |key| books.contents(key)))?;
+        let folders = roots::folders(&charter, self.key()?.public(), &runs.0, backup);
+        folders.iter().try_for_each(|[on_server, in_backup]| roots::add(on_server, in_backup, run))?;
         backup.write_charter(&charter)?;
         backup.write_point(&point)?;
 
         backup.retain(BLOBS, blobs.into_iter().chain([point.message.state]))?;
         backup.retain(BOOKS, packs.iter().map(Pack::name))?;
-        let mut lengths = Vec::new();
-        for [on_server, in_backup] in roots::folders(&charter, self.key()?.public(), &runs.0, backup) {
-            roots::mirror(&on_server, &in_backup, run)?;
-            lengths.push(in_backup.join(run.to_string()).metadata().map_or(0, |file| file.len()));
-        }
+        roots::prune(&folders, &state)?;
+        let length = |[_, in_backup]: &[PathBuf; 2]| roots::length(&in_backup.join(run.to_string()));
+        let lengths = Vec::from_iter(folders.iter().map(length));
         // Roots are stored a few thousand at a time, and a run without firms has none.
         let has_firms = state.runs().published().get(&run).is_some_and(|it| it.outcome.publication.firms > 0);
         let whole = lengths.iter().copied().fold(has_firms.into(), u64::max);
         let servers_with_roots = lengths.iter().filter(|&&length| length == whole).count();
-        match published.filter(|&published| published > run) {
-            Some(published) => Err(BackupError::Behind { run, published }),
-            None if servers_with_roots < QUORUM => Err(BackupError::LacksRoots(run)),
-            None => Ok(run),
+        if let Some(published) = published.filter(|&published| published > run) {
+            return Err(BackupError::Behind { run, published });
         }
+        if servers_with_roots < QUORUM {
+            return Err(BackupError::LacksRoots(run));
+        }
+        let is_checked = peers::confirm(point.message, &peers::points(self, &charter)?)?;
+        if charter.gaps().any(|gap| gap.after >= run) {
+            return Err(BackupError::BeforeTheRestore(run));
+        }
+        Ok(BackedUp { run, is_checked })
     }
 }
