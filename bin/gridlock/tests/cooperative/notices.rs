@@ -229,6 +229,8 @@ fn a_statement_that_outlives_its_run_has_a_notice() {
     for run in 1..=3 {
         workdir.send("C", "payable,d,1,1.00", "").unwrap();
         workdir.clear("C", run);
+        workdir.until(7, |status| status["published"] == run);
+        workdir.run("server backup --dir coop/server-1 --to backup").unwrap();
     }
     let notice = workdir.notice("A", "b", 1);
     assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
@@ -240,6 +242,11 @@ fn a_statement_that_outlives_its_run_has_a_notice() {
         (0..600).inspect(pause).any(|_| ["1", "2", "3"].map(rows) == [2, 0, 1]),
         "erased statements keep roots"
     );
+    workdir.run("server backup --dir coop/server-1 --to backup").unwrap();
+    let own = gridlock_server::ServerDir::new(cluster.server_dir(ServerId::ALL[0])).key().unwrap().public();
+    let in_the_backup = dir.path().join(format!("backup/roots/{own}"));
+    let rows = |run: &str| std::fs::metadata(in_the_backup.join(run)).map_or(0, |file| file.len() / 56);
+    assert_eq!(["1", "2", "3"].map(rows), [2, 0, 1], "erased statements keep roots in a backup");
 }
 
 /// Only five servers attested run 1, and one of those is replaced.
