@@ -6,8 +6,8 @@
 
 **Cause.** Twins that all came together raised no doubt, which relied on the partner's match. A number that had left the ledger was no twin.
 
-**Fix.** A paid row stays a twin. A new number always waits if it has the amount and the date of a paid one that has gone, or of one within five days that only the other kind of file has.
+**Fix.** A paid row stays a twin. A new number always waits if it has the amount and the date of a paid one that has gone, or of one within five days that only the other kind of file has. A table to pay by gets no figure for a number that was never sent, if a listed or paid bill of that supplier has its amount. A tester then showed that a true quarterly fee waited, so a quarter and a year now pass as a month does.
 
 **Tests.** `a_row_and_an_einvoice_that_may_be_one_debt_are_paid_once`, `a_paid_bill_that_returns_under_another_number_waits_even_if_its_amount_recurs` and `a_bill_of_a_payment_run_that_is_renumbered_is_in_no_second_run`.
 
-**Cost.** One question for an amount that comes again within weeks of its payment.
+**Cost.** One question for an amount that comes again at no regular period.

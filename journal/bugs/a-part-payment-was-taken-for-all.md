@@ -10,4 +10,4 @@
 
 **Tests.** `a_part_payment_makes_its_bill_wait_for_what_is_open` and the three after it.
 
-**Cost.** A discount costs one `confirm --open 0`. A part payment that an earlier release has read still counts as whole.
+**Cost.** A discount costs one `confirm --open 0`. A part payment that an earlier release has read still counts as whole, since that kept no amount.

@@ -429,3 +429,48 @@ fn a_lists_transfer_does_not_take_back_the_direct_debit_of_an_einvoice_that_has_
     }
     assert_eq!(run_by(&a, 0), ["", "9001:direct_debit"]);
 }
+
+#[test]
+fn a_quarterly_fee_needs_no_answer() {
+    let a = Desk::new();
+    a.send(&format!("1=70@{}", a.date(-91)));
+    a.run(&due_by(&a, 0));
+    a.send(&format!("2=70@{}", a.date(0)));
+    assert_eq!(run_by(&a, 1), ["2=70", ""]);
+}
+
+#[test]
+fn a_table_does_not_pay_a_debt_again_under_a_number_that_was_never_sent() {
+    let a = Desk::new();
+    a.send("R1001=500");
+    a.run(&due_by(&a, 0));
+    a.export("to-pay.csv", "1001=500 1002=60");
+    let report = a.run("pay to-pay.csv --out run.csv");
+    assert_eq!([lines(&a), left_out(&report)], ["1002=60", "1001:needs_amount"]);
+}
+
+#[test]
+fn a_paid_number_that_returns_with_its_amount_after_an_export_without_bills_is_named() {
+    let a = Desk::new();
+    a.send("RENT=500");
+    a.run(&due_by(&a, 0));
+    a.send(">5=5");
+    a.send("RENT=500 >5=5");
+    assert_eq!(run_by(&a, 1), ["", "RENT:in_payment_run"]);
+}
+
+#[test]
+fn an_einvoice_that_stays_after_its_ledger_has_booked_its_setoff_and_its_run_is_not_named() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000");
+    let send = |rows: &str, booked: u64| {
+        a.export("open.csv", &format!("{rows} C/9=5@{}", a.date(50)));
+        a.run(&format!("send open.csv inbox --booked-through {booked}"));
+    };
+    send("41=1000", 0);
+    a.night("41=300");
+    send("41=700", 1);
+    assert_eq!(run_by(&a, 0), ["41=700", ""]);
+    send("", 1);
+    assert_eq!(run_by(&a, 1), ["", ""]);
+}

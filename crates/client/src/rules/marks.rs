@@ -260,6 +260,7 @@ impl Sheet {
         row.credited = None;
         row.lacks_marks = false;
         row.lowest_cents = None;
+        row.last_billed = None;
         row.agreed_through = facts.published;
         row.is_confirmed = true;
         row.dated = Some(given.day);

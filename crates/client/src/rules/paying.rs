@@ -4,6 +4,7 @@
 //! cent, there is no figure. `journal/offers/paying.md` has the reasons.
 
 use std::{
+    cell::OnceCell,
     cmp::Reverse,
     collections::{BTreeMap, HashMap, HashSet},
 };
@@ -312,6 +313,8 @@ struct Reckoning<'a> {
     is_for_one_bill: bool,
     lacks_files: bool,
     have_left: HashSet<Trace>,
+    /// A number for each account and amount.
+    billed: OnceCell<HashMap<(Key, u64), Key>>,
     /// See [`Sheet::bills_beside_credits`].
     beside_credits: HashMap<Key, NoFigure>,
     /// The bills whose transfers list their credit notes.
@@ -341,6 +344,7 @@ impl<'a> Reckoning<'a> {
             is_for_a_run: paying.request.is_some(),
             is_for_one_bill: paying.request.is_none() && paying.bills.len() == 1,
             lacks_files: sheet.lacks_files(),
+            billed: OnceCell::new(),
             have_left: sheet.traces.iter().copied().collect(),
             beside_credits: sheet.bills_beside_credits(paying, facts),
             are_net: paying.net_transfers.iter().flat_map(|it| sheet.with_their_notes(it)).collect(),
@@ -418,7 +422,13 @@ impl<'a> Reckoning<'a> {
         }
         let Some(row) = row else {
             let is_news = outdated_cents.is_some() || !self.have_left.contains(&Trace::of(&key));
-            return is_news.then_some(cents).ok_or(NoFigure::PaidBefore);
+            return match bill.cents.is_some_and(|it| word < Word::Amount && self.has_a_twin(key, it)) {
+                _ if !is_news => Err(NoFigure::PaidBefore),
+                true => {
+                    Err(NoFigure::HeldBack(Hold { reason: Reason::BilledAnew, run: RunId(0), doubt: None }))
+                }
+                false => Ok(cents),
+            };
         };
         let listed = self.left_by_its_files(key, row);
         let note = row.credit_note().filter(|_| !self.are_net.contains(&key)).map_or(0, |it| it.1);
@@ -461,6 +471,16 @@ impl<'a> Reckoning<'a> {
             Some(&why) if word < Word::Amount => Err(why),
             _ => Ok(()),
         }
+    }
+
+    /// Whether a bill that was never sent has the amount of one in its account that is listed or paid.
+    fn has_a_twin(&self, key: Key, cents: u64) -> bool {
+        let billed = self.billed.get_or_init(|| {
+            let listed = self.sheet.rows.iter().map(|(&key, row)| (key, row.billed()));
+            let all = listed.chain(self.sheet.record.bills().map(|it| (it.key, it.billed)));
+            all.filter_map(|(key, billed)| Some(((key.account(), billed?.0), key))).collect()
+        });
+        billed.get(&(key.account(), cents)).is_some_and(|other| *other != key)
     }
 
     /// The most that they can have as open, if they show all the runs that are said to be booked.

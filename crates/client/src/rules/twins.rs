@@ -1,6 +1,6 @@
 //! A debt may be billed again under a new number, with no word of the old one. So a new invoice is in
 //! [doubt](super::Doubt) if it has a *twin*: another with its partner, side and amount, whose cancellation nothing would
-//! show. One that comes a month after its twin raises no doubt, and nor does an amount that is known to recur. Neither
+//! show. One that comes a month, a quarter or a year after its twin raises no doubt, and nor does an amount that is known to recur. Neither
 //! excuses one with the very date of a paid bill that has gone, or of one that only another kind of file has.
 
 use std::{
@@ -12,8 +12,8 @@ use gridlock_book::{Day, normalise_number};
 
 use super::{Closed, Doubt, Facts, Files, Key, Means, Row, Sheet, Trace, parse_day};
 
-/// The days from one monthly bill to the next.
-const A_MONTH: RangeInclusive<u16> = 27..=35;
+/// The days from one monthly, quarterly or yearly bill to the next.
+const PERIODS: [RangeInclusive<u16>; 3] = [27..=35, 87..=96, 361..=370];
 /// Weekly bills lie further apart.
 const DAYS_TO_ENTER: i16 = 5;
 /// So many amounts that recur are remembered beyond their invoices.
@@ -120,10 +120,13 @@ impl Twins {
                 let number = invoice.map_or(String::new(), |it| normalise_number(&it.number));
                 (*issued, new.contains_key(key), number.len(), number)
             });
-            let is_monthly = |pair: &[(Key, Option<Day>)]| {
-                pair[0].1.zip(pair[1].1).is_some_and(|(first, next)| A_MONTH.contains(&(next.0 - first.0)))
+            let is_periodic = |pair: &[(Key, Option<Day>)]| {
+                pair[0]
+                    .1
+                    .zip(pair[1].1)
+                    .is_some_and(|(first, next)| PERIODS.iter().any(|it| it.contains(&(next.0 - first.0))))
             };
-            let pairs = Vec::from_iter(twins.windows(2).filter(|pair| !is_monthly(pair)));
+            let pairs = Vec::from_iter(twins.windows(2).filter(|pair| !is_periodic(pair)));
             let was_asked = |(key, _): &(Key, _)| sheet.rows.get(key).is_some_and(|row| row.recurs);
             if pairs.len() > 1
                 || recurring.contains(&amount_in(account, cents))

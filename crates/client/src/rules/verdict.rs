@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_protocol::RunId;
 
-use super::{Closed, Doubt, Facts, Hold, Key, OFFER_DAYS, Reason, Row, Sheet, parse_day};
+use super::{Closed, Doubt, EInvoice, Facts, Hold, Key, OFFER_DAYS, Reason, Row, Sheet, parse_day};
 
 /// What a firm says of an invoice beside its files, the weakest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,7 +168,11 @@ impl Row {
         let listed = self.line(key, facts).unwrap_or(0);
         let left = facts.last_setoff(None, key).map_or(listed, |it| listed.min(it.left_cents.into()));
         // Its number may be in use again.
-        let is_the_same = !self.has_risen() && self.last_billed.is_none_or(|it| Some(it) == self.billed());
+        let is_as_before = |last| {
+            let is_its_einvoice = |it: EInvoice| it.was_exported || Some(last) == self.billed();
+            self.lone_einvoice().is_some_and(is_its_einvoice)
+        };
+        let is_the_same = !self.has_risen() && self.last_billed.is_none_or(is_as_before);
         let is_covered = sent.is_some_and(|it| i128::from(it) >= left) && !self.waits_as_a_rest();
         is_the_same
             && (is_covered || matches!(self.closed, Some(Closed::Paid | Closed::Credited { is_whole: true })))
