@@ -60,11 +60,12 @@ class Paying(TwoFirms):
         self.found()
         self.baker.enter(100, "7")
         line = Model.get("account.move.line")(self.baker.invoices()[BAKER, "7"].lines_to_pay[0].id)
-        for is_blocked in True, False:
-            line.payment_blocked = is_blocked
-            line.save()
+        self.baker.enter(400, "8")
+        for button, cents, left_out in ("payment_block", 400, ["direct_debit"]), ("payment_unblock", 100, []):
+            line.click(button)
             self.assertEqual(self.connect([self.baker]), [])
-        self.assertEqual(self.firm(BAKER).payment_run(self.folder / "run.csv", due_by=DUE)["pay_cents"], 100)
+            run = self.firm(BAKER).payment_run(self.folder / "run.csv", due_by=DUE + datetime.timedelta(cents))
+            self.assertEqual((run["pay_cents"], [it["code"] for it in run["left_out"]]), (cents, left_out))
 
     def test_a_bill_is_due_with_its_first_unpaid_instalment(self):
         self.enterContext(warnings.catch_warnings(record=True))
