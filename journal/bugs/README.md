@@ -11,6 +11,21 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [What a book forgets](what-a-book-forgets.md)
 - [Due dates under unlisted headers, and instalments that look like sums](unlisted-due-dates-and-instalments.md)
 
+## Backups and restores
+
+- [A restore that was dropped forked the charter](a-dropped-restore-forked-the-charter.md)
+- [A backup was not what it said](a-backup-was-not-what-it-said.md)
+- [Root followed the service's links](root-followed-the-services-links.md)
+- [Three faults of the servers after a restore](three-faults-after-a-restore.md)
+- [After a restore, books of two histories were compared by their numbers](books-of-two-histories-were-compared-by-number.md)
+- [A restore was answered before it was told, or was never told](a-restore-was-answered-before-it-was-told.md)
+- [After old copies were put back, the earlier book stood during the alarm](a-book-that-came-back-stood-during-the-alarm.md)
+
+## Months and deposits
+
+- [A month dropped its old runs](a-month-dropped-its-old-runs.md)
+- [Leaving a fund hid the deposit](leaving-a-fund-hid-the-deposit.md)
+
 ## Servers
 
 ### Cutoffs
