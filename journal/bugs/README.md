@@ -637,3 +637,4 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [The page offered a cancelled run's file, and misworded two failures](the-page-offered-a-cancelled-file.md)
 - [A late statement settled a confirmed rest](a-late-statement-settled-a-confirmed-rest.md)
 - [A setoff that is booked after a confirmation is taken off twice](a-setoff-booked-after-a-confirmation.md)
+- [The rest of a half-paid bill is not named](the-rest-of-a-half-is-not-named.md)

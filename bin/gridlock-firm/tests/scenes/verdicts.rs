@@ -474,3 +474,41 @@ fn an_einvoice_that_stays_after_its_ledger_has_booked_its_setoff_and_its_run_is_
     send("", 1);
     assert_eq!(run_by(&a, 1), ["", ""]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a payment that its day's list shows already settles the rest")]
+fn a_payment_that_its_days_list_shows_already_does_not_settle_the_rest() {
+    let a = Desk::new();
+    a.send("8770=1000");
+    a.send("8770=500");
+    write_payment(&a, "bank.xml", 500, "Invoice 8770");
+    a.run("send --add bank.xml");
+    assert_ne!(
+        run_by(&a, 0),
+        ["", ""],
+        "known bug: a payment that its day's list shows already settles the rest"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: after a restore the rest of a lost run's part payment is not named")]
+fn after_a_restore_the_rest_of_a_lost_runs_part_payment_is_named() {
+    let a = Desk::new();
+    a.send("8770=1000");
+    a.night("");
+    let laptop = a.recovered("laptop");
+    let backup = a.cooperative.back_up();
+    laptop.run("contact Bravo B");
+    propose(&a, "M", &[("Bravo", "500", &document("CINV", "8770", "RmtdAmt", "500"))]);
+    laptop.run(BY_PROPOSAL);
+    a.cooperative.restore_from(&backup);
+    a.attempt("status");
+    a.send("8770=500");
+    let report = laptop.attempt(&due_by(&a, 0)).remove(0);
+    assert_eq!(report["error"]["code"], "nothing_to_pay");
+    assert_ne!(
+        left_out(&report),
+        "",
+        "known bug: after a restore the rest of a lost run's part payment is not named"
+    );
+}
