@@ -156,3 +156,11 @@ fn a_few_payers_pay_nothing_twice_and_name_all_that_is_due() {
 fn campaign_of_payers() {
     search(payers::play, crate::seeds::from_the_environment());
 }
+
+#[test]
+#[should_panic(expected = "known bug: a bare confirmation undoes a payment on account")]
+fn a_bare_confirmation_undoes_no_payment_on_account() {
+    let faults = payers::play(20_760).faults;
+    let is_undone = faults.iter().any(|it| it.1.starts_with("a part payment is undone"));
+    assert!(!is_undone, "known bug: a bare confirmation undoes a payment on account");
+}
