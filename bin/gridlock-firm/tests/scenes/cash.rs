@@ -300,6 +300,18 @@ fn a_command_that_is_repeated_after_a_failure_counts_once() {
 }
 
 #[test]
+fn a_command_that_is_repeated_is_not_told_to_repeat_itself() {
+    let a = user();
+    for line in ["cash pay-in 50", "cash pay-out 20"] {
+        a.killed(line, Fate::Lost);
+        assert_eq!(a.run(line)["dropped"], json!(null));
+    }
+    a.killed("cash pay-in 50", Fate::Lost);
+    assert_eq!(a.run("cash pay-in 5")["dropped"][0]["code"], "outdated");
+    assert_eq!(a.cash_rows()[1], 635);
+}
+
+#[test]
 fn a_change_that_another_program_has_dropped_fails_its_own_sending() {
     let a = user();
     let firm = gridlock_client::Firm::open_on(a.cooperative.host(), &a.folder()).unwrap();

@@ -96,8 +96,18 @@ impl Firm {
             _ => true,
         };
         let entry = self.write_entry(change, base, is_pressing)?;
+        self.remove_those_repeated_by(&entry)?;
         self.own_entries().push(entry);
         Ok(())
+    }
+
+    /// The cash change of a command that has failed is dropped, with the advice to repeat it. This is that repeat.
+    fn remove_those_repeated_by(&self, new: &Entry) -> Result<(), Error> {
+        let Change::Cash(change) = &new.change else { return Ok(()) };
+        let is_repeated = |it: &Entry| {
+            it.name != new.name && matches!(&it.change, Change::Cash(earlier) if change.repeats(earlier))
+        };
+        self.queue_with(&[])?.into_iter().filter(is_repeated).try_for_each(|it| self.remove_entry(&it.name))
     }
 
     pub(super) fn write_entry(&self, change: Change, base: u64, is_pressing: bool) -> Result<Entry, Error> {

@@ -76,7 +76,7 @@ pub struct Totals {
 }
 
 /// One command's wish.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CashChange {
     /// A fund's file.
     Accounts {
@@ -259,6 +259,17 @@ impl Runs<'_> {
 }
 
 impl CashChange {
+    /// Whether both ask for the same.
+    pub(crate) fn repeats(&self, earlier: &Self) -> bool {
+        let unposted = |it: &Totals| Totals { posted_cents: 0, ..*it };
+        match (self, earlier) {
+            (Self::Amend { from, to }, Self::Amend { from: earlier_from, to: earlier_to }) => {
+                [from, to].map(unposted) == [earlier_from, earlier_to].map(unposted)
+            }
+            _ => self == earlier,
+        }
+    }
+
     /// It looks at no setoff up to this run.
     pub(crate) fn needs_runs_after(&self) -> Option<RunId> {
         match *self {
