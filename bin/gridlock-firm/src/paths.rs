@@ -47,6 +47,13 @@ impl Paths {
         (given, all)
     }
 
+    /// Whether files in this folder would be among those read. Neither need exist yet.
+    pub fn would_read(&self, folder: &Path) -> bool {
+        let folder = without_links(folder);
+        let is_shown = |rest: &Path| rest.iter().all(|name| !Source::is_hidden(&name.to_string_lossy()));
+        self.0.iter().any(|(path, _)| folder.strip_prefix(without_links(path)).is_ok_and(is_shown))
+    }
+
     /// A digest of the times of the folders among and within them. It changes when a file comes or goes.
     pub fn stamp(&self) -> Digest {
         Digest::of(
@@ -81,6 +88,13 @@ pub fn entries(folder: &Path) -> Vec<PathBuf> {
     let mut paths = Vec::from_iter(shown.map(|entry| entry.path()));
     paths.sort();
     paths
+}
+
+/// As far as it exists.
+fn without_links(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    let resolved = |start: &Path| Some(start.canonicalize().ok()?.join(path.strip_prefix(start).ok()?));
+    path.ancestors().find_map(resolved).unwrap_or_else(|| path.clone())
 }
 
 fn folder_times(path: &Path) -> Vec<Timestamp> {

@@ -20,6 +20,7 @@ const INBOX: &str = "inbox";
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Done {
+    /// Releases up to 63808975 noted this for all [channels](Channel) at once.
     pub told_through: Option<RunId>,
     /// The last run that `clients --send` has written to `to-book`, or passed.
     pub filed_through: Option<RunId>,
@@ -72,6 +73,44 @@ impl Done {
 
     pub fn has_another_stamp_than(&self, paths: &Paths) -> bool {
         self.stamp.is_some_and(|it| it != paths.stamp())
+    }
+}
+
+/// A way in which `watch` tells of setoffs. Each gets every setoff once, whichever other `watch` has looked first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Channel {
+    Statements,
+    Outbox,
+    Notify,
+    /// The output of a `watch` that has none of the others.
+    Output,
+}
+
+impl Channel {
+    const ALL: [Self; 4] = [Self::Statements, Self::Outbox, Self::Notify, Self::Output];
+
+    /// Each has its own, so that no `watch` overwrites another's.
+    fn file(self) -> &'static str {
+        match self {
+            Self::Statements => "told-statements.json",
+            Self::Outbox => "told-outbox.json",
+            Self::Notify => "told-notify.json",
+            Self::Output => "told-output.json",
+        }
+    }
+
+    /// One that is new here passes over what another has told and the firm has booked.
+    pub fn told_through(self, firm: &Firm, done: &Done) -> Result<Option<RunId>> {
+        if let Some(run) = firm.read_json(self.file())? {
+            return Ok(Some(run));
+        }
+        let by_any = Self::ALL.iter().filter_map(|it| firm.read_json::<RunId>(it.file()).ok()?).max();
+        let booked = by_any.map(|_| firm.sheet().map(|it| it.booked)).transpose()?;
+        Ok(by_any.min(booked).max(done.told_through))
+    }
+
+    pub fn note_told(self, firm: &Firm, run: RunId) -> Result<()> {
+        Ok(firm.write_json(self.file(), &run)?)
     }
 }
 

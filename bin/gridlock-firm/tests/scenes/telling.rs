@@ -108,6 +108,51 @@ fn events_stay_in_the_outbox_in_their_order() {
 }
 
 #[test]
+fn each_way_of_telling_gets_each_setoff_once_whichever_looks_first() {
+    let a = Desk::new();
+    let ways = ["--notify true", "--outbox outbox", "--statements to-book", ""];
+    ["outbox", "to-book"].iter().for_each(|it| std::fs::create_dir(a.path(it)).unwrap());
+    let runs_told = |way| {
+        let events = a.watch(way).into_iter().filter(|it| it["event"] == "setoff");
+        Vec::from_iter(events.map(|it| it["run"].as_u64().unwrap()))
+    };
+    a.send("1=100 >2=100");
+    a.night("1=30 >2=30");
+    assert_eq!(runs_told(ways[0]), [1]);
+    assert_eq!(runs_told(ways[1]), [1]);
+    a.send_booked(1, "1=70 >2=70");
+    a.night("1=5 >2=5");
+    for expected in [vec![2], vec![]] {
+        ways.iter().for_each(|way| assert_eq!(runs_told(way), expected, "{way}"));
+    }
+    assert!(a.read("to-book/statement-2.csv").contains("5.00"));
+}
+
+#[test]
+fn statements_that_cannot_be_written_keep_no_setoff_from_the_firms_command() {
+    let a = Desk::new();
+    a.send("1=100 >2=100");
+    a.night("1=30 >2=30");
+    a.write("no-folder", "");
+    let notify = format!("cat >>{}", a.path("told").display());
+    assert!(
+        !a.type_in(&["watch", "--once", "--statements", "no-folder", "--notify", &notify], false).is_success
+    );
+    assert!(a.read("told").contains("30.00 set off"));
+}
+
+#[test]
+fn watch_writes_no_statements_where_it_would_read_them() {
+    let a = Desk::new();
+    a.issue("1=1");
+    let line = |folder| format!("watch --once inbox --statements {}", a.path(folder).display());
+    for folder in ["inbox", "inbox/to/book", "office/../inbox/to-book"] {
+        assert_eq!(a.error_of(&line(folder)), "usage");
+    }
+    assert_eq!(a.run(&line("inbox-to-book"))["event"], "saved");
+}
+
+#[test]
 fn nobody_is_called_an_outsider_by_a_list_of_members_that_may_be_old() {
     let a = Desk::with_a_list_of_members();
     a.send(">1=1");
