@@ -68,6 +68,9 @@ pub struct Mapping {
     /// What such a file holds, unless the user, a title or a row says otherwise.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub side: Option<Side>,
+    /// It is [another firm's](Settings::fall_back_on), and so applies only to files that none of this firm's does.
+    #[serde(skip)]
+    pub is_shared: bool,
 }
 
 /// Why a setting was refused.
@@ -173,7 +176,12 @@ impl Settings {
                 .mappings
                 .iter()
                 .any(|it| (&it.columns, &it.header) == (&mapping.columns, &mapping.header));
-            self.mappings.extend((!is_known).then(|| mapping.clone()));
+            let date_order = mapping.date_order.filter(|_| self.date_order.is_none());
+            self.mappings.extend((!is_known).then(|| Mapping {
+                date_order,
+                is_shared: true,
+                ..mapping.clone()
+            }));
         }
         for answer @ (question, _) in &other.meanings {
             // These are about one firm's own suppliers or bank.

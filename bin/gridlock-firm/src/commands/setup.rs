@@ -213,8 +213,8 @@ pub fn columns(session: &Session, args: Columns, out: &Output) -> Result<()> {
             .decimal_mark
             .map(|mark| if mark == "," { DecimalMark::Comma } else { DecimalMark::Point }),
         date_order: args.month_first.then_some(DateOrder::MonthFirst),
-        header: Vec::new(),
         side: args.side_is.map(|it| if it == "payable" { Side::Payable } else { Side::Receivable }),
+        ..Mapping::default()
     };
     let mut which = "these columns";
     if let Some(file) = args.file {

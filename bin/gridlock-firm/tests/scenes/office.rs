@@ -17,6 +17,15 @@ fn client() -> Desk {
 }
 
 #[test]
+fn statements_are_filed_although_a_watch_has_looked_first() {
+    let a = client();
+    fs::create_dir(a.folder().join("to-book")).unwrap();
+    a.watch("--notify true");
+    overview(&a, "--send");
+    assert!(a.read("office/to-book/statement-1.csv").contains("30.00"));
+}
+
+#[test]
 fn one_word_says_what_all_clients_have_booked() {
     for is_sent_between in [false, true] {
         let a = client();
@@ -146,6 +155,26 @@ fn a_layout_with_its_side_and_the_non_members_are_shared_also_with_later_clients
     assert_eq!(a.offer(), "41=100");
     later.run("contact Landlord B");
     assert_eq!(later.run("check kreditoren.csv --as-stated")["payables"]["count"], 2);
+}
+
+#[test]
+fn a_clients_own_layout_and_order_of_dates_come_before_shared_ones() {
+    let layout = "columns --side Art --counterparty Partner --amount Rest --due Termin --number";
+    for (has_a_layout, number) in [(true, "7"), (false, "88")] {
+        let a = Desk::new();
+        a.write("open.csv", "Art,Partner,Beleg,Nummer,Rest,Termin\npayable,B,7,88,40.00,12/01/2040\n");
+        a.run(&format!("{layout} Nummer --month-first --for open.csv"));
+        a.run(&format!("clients {} --share=office", a.path("").display()));
+        let other = a.another("other");
+        has_a_layout.then(|| other.run(&format!("{layout} Beleg")));
+        other.run("dates day-first");
+        // What it shares in turn takes nothing from the first.
+        other.run(&format!("clients {} --share=other", a.path("other").display()));
+        let report = other.run("check open.csv");
+        let bill = &report["invoices"][0];
+        assert_eq!((&bill["due"], &bill["number"]), (&json!("2040-01-12"), &json!(number)));
+        assert!(a.read("gridlock-office.json").contains("month_first"));
+    }
 }
 
 #[test]

@@ -238,7 +238,11 @@ impl Layout {
                     .filter(is_named)
                     .eq(header.iter().filter(|it| is_named(it)).cloned())
         };
-        let fitting = mappings.iter().filter_map(|it| Some((it, Self::of_mapping(it, header)?)));
+        let mut fitting =
+            Vec::from_iter(mappings.iter().filter_map(|it| Some((it, Self::of_mapping(it, header)?))));
+        if fitting.iter().any(|(it, _)| !it.is_shared && (it.header.is_empty() || is_for_it(it))) {
+            fitting.retain(|(it, _)| !it.is_shared);
+        }
         let (mut all, mut rivals) = (Vec::new(), Vec::new());
         for (mapping, layout) in fitting {
             if is_for_it(mapping) {
