@@ -634,6 +634,12 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [The first account that was seen was trusted](the-first-account-was-trusted.md)
 - [A cash command succeeded although another program had dropped its change](a-dropped-change-was-called-saved.md)
 - [All of an office's clients had one message id](clients-shared-a-message-id.md)
+- [A shared layout overrode a client's own](a-shared-layout-overrode-a-clients-own.md)
+- [A repeated cash command was told to repeat itself](a-repeated-cash-command-was-told-to-repeat-itself.md)
+- [One `watch` took another's setoffs](one-watch-took-anothers-setoffs.md)
+- [`watch` read its own statements](watch-read-its-own-statements.md)
+- [A proposal's accounts were neither checked nor kept](a-proposals-accounts-were-not-known.md)
+- [Transfers to one payee took quadratic time](transfers-to-one-payee-took-quadratic-time.md)
 - [The page offered a cancelled run's file, and misworded two failures](the-page-offered-a-cancelled-file.md)
 - [A late statement settled a confirmed rest](a-late-statement-settled-a-confirmed-rest.md)
 - [A setoff that is booked after a confirmation is taken off twice](a-setoff-booked-after-a-confirmation.md)

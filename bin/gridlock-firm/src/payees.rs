@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use gridlock_book::FirmTag;
-use gridlock_bookkeeping::{Import, Payee, plain_iban};
+use gridlock_bookkeeping::{Import, Payee, Proposal, one_line, plain_iban};
 use gridlock_client::Firm;
 use gridlock_client::rules::{Extent, Record};
 use serde::{Deserialize, Serialize};
@@ -76,14 +76,42 @@ impl Accounts {
         payee: &Payee,
         accepted: &[String],
     ) -> Option<String> {
-        let tag = FirmTag::of(supplier);
-        let is_allowed = |account: &&String| {
-            let was_known = self.known.get(supplier).is_none_or(|it| it.contains(*account));
-            record.allows(tag, account) && (was_known || record.has_paid_to(tag, account))
-        };
         let accepted = payee.all_accounts().find(|it| accepted.contains(it));
-        accepted.or_else(|| payee.accounts.iter().find(is_allowed)).cloned()
+        accepted.or_else(|| payee.accounts.iter().find(|it| self.allows(record, supplier, it))).cloned()
     }
+
+    fn allows(&self, record: &Record, supplier: &str, account: &String) -> bool {
+        let tag = FirmTag::of(supplier);
+        let was_known = self.known.get(supplier).is_none_or(|it| it.contains(account));
+        record.allows(tag, account) && (was_known || record.has_paid_to(tag, account))
+    }
+
+    /// Fails unless each IBAN at which a proposal pays bills is `accepted`, or allowed by the record. A ledger may have
+    /// taken it from a forged document.
+    pub fn check(&self, record: &Record, proposal: &Proposal, accepted: &[String]) -> Result<()> {
+        let doubtful = BTreeMap::from_iter(proposal.transfers.iter().filter_map(|it| {
+            let (supplier, account) = (&it.bills().first()?.counterparty, plain_iban(it.account.as_ref()?)?);
+            let is_sound = accepted.contains(&account) || self.allows(record, supplier, &account);
+            (!is_sound).then(|| (account, one_line(&it.payee)))
+        }));
+        if doubtful.is_empty() {
+            return Ok(());
+        }
+        let named = Vec::from_iter(doubtful.iter().map(|(account, payee)| format!("{account} for {payee}")));
+        let message = format!(
+            "nothing was taken out, so pay nothing. These accounts may not be their suppliers': {}. Documents or earlier \
+             payments have others, or this computer lacks some. Ask the suppliers, and then correct your ledger, or give \
+             them as new accounts (--new-account)",
+            named.join(", ")
+        );
+        Err(Failure::new("changed_account", message).into())
+    }
+}
+
+/// The accounts that a person has accepted. One text may have several, parted by commas.
+pub fn accepted(texts: &[String]) -> Result<Vec<String>> {
+    let all = texts.iter().flat_map(|it| it.split(',')).map(|it| iban(it.trim()));
+    all.collect::<Result<_>>().context("nothing was taken out")
 }
 
 /// One that a person has typed.

@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use gridlock_book::{Day, normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{
     Money, Order, Orders, OutsideBill, Payee, Problem, Proposal, ProposedBill, Purpose, Rows, Severity,
@@ -138,6 +138,11 @@ impl Plan {
         if let Form::Proposal(proposal) = &form {
             paying.net_transfers = proposal.transfers.iter().filter_map(as_net_transfer).collect();
             paying.other_transfers = repeats::other_transfers(proposal, request.again.as_deref())?;
+            if made.is_none() {
+                let accepted = payees::accepted(&request.new_accounts)?;
+                Accounts::of(&session.firm)?.check(&sheet.record, proposal, &accepted)?;
+            }
+            paying.accounts = proposal.transfers.iter().flat_map(accounts_of_its_bills).collect();
             if made.is_none() && request.again.is_none() {
                 let others = &paying.other_transfers;
                 repeats::ask(proposal, others, sheet.record.repeats(others, session.firm.today()))?;
@@ -295,6 +300,10 @@ fn as_bill(it: &ProposedBill) -> BillToPay {
     }
 }
 
+fn accounts_of_its_bills(it: &gridlock_bookkeeping::Transfer) -> impl Iterator<Item = (Key, String)> {
+    it.bills().iter().filter_map(|bill| Some((as_bill(bill).key(), it.account.clone()?)))
+}
+
 fn as_net_transfer(it: &gridlock_bookkeeping::Transfer) -> Option<NetTransfer> {
     it.credits.first().map(|_| NetTransfer {
         bills: it.bills().iter().map(|it| as_bill(it).key()).collect(),
@@ -357,12 +366,7 @@ fn make_orders(
         request.is_csv || accounts.own.is_some(),
         Failure::new("no_account", "nothing was taken out: say once from which account you pay (--from)")
     );
-    let accepted = request
-        .new_accounts
-        .iter()
-        .map(|it| iban(it))
-        .collect::<Result<Vec<_>>>()
-        .context("nothing was taken out")?;
+    let accepted = payees::accepted(&request.new_accounts)?;
     let (mut bills, mut orders) = (Vec::new(), Vec::new());
     let unknown = Payee::default();
     let of_the_run =

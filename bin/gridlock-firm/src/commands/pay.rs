@@ -51,7 +51,7 @@ pub struct Args {
     /// The account to pay from, unless a proposal has it. It is remembered.
     #[arg(long, value_name = "IBAN", requires = "out")]
     from: Option<String>,
-    /// A supplier's new account, which you have checked with that supplier.
+    /// A supplier's new account, which you have checked with that supplier. Part several by commas.
     #[arg(long, value_name = "IBAN", requires = "out")]
     new_account: Vec<String>,
     /// Of a proposal's transfers that may have been paid already, those that are to be paid all the same: `none`,

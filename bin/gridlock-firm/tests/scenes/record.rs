@@ -171,6 +171,82 @@ fn equal_wages_are_asked_about_once_while_they_keep_their_rhythm() {
     }
 }
 
+/// Whether the last of these transfers to a non-member passes unasked. Each comes after so many nights.
+fn passes_unasked(transfers: &[(u32, &str, &str)]) -> bool {
+    let a = after_a_setoff();
+    for (turn, &(nights, euros, text)) in (1..).zip(transfers) {
+        a.quiet_nights(nights);
+        propose(&a, &format!("M{turn}"), &[("Landlord", euros, text)]);
+        if turn < transfers.len() {
+            a.run(&format!("{BY_PROPOSAL} --again all"));
+        }
+    }
+    a.attempt(BY_PROPOSAL).pop().unwrap()["transfers"] == 1
+}
+
+#[test]
+#[should_panic(expected = "known bug: a debt under another number and amount is paid again")]
+fn a_non_members_debt_that_returns_under_another_number_with_a_fee_is_asked_about() {
+    let passes = passes_unasked(&[(0, "40.00", "Bill 7001"), (1, "45.00", "Reminder 8802")]);
+    assert!(!passes, "known bug: a debt under another number and amount is paid again");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a debt under another number is paid again after 20 days")]
+fn a_non_members_debt_that_returns_under_another_number_is_asked_about_after_any_time() {
+    let passes_after = |nights| passes_unasked(&[(0, "40.00", "Bill 7001"), (nights, "40.00", "Bill 8802")]);
+    assert!(!passes_after(19));
+    assert!(!passes_after(21), "known bug: a debt under another number is paid again after 20 days");
+}
+
+/// The third is the second, which the ledger has not booked.
+#[test]
+#[should_panic(expected = "known bug: a repeat that falls on its rhythm is paid again")]
+fn a_repeat_without_a_number_is_asked_about_although_the_next_is_due() {
+    let passes = passes_unasked(&[0, 7, 7].map(|nights| (nights, "40.00", "Repair")));
+    assert!(!passes, "known bug: a repeat that falls on its rhythm is paid again");
+}
+
+/// A small firm that has made one run of more bills than its book can carry, and a new computer of its own.
+fn after_a_run_beyond_the_room() -> (Desk, Desk) {
+    let a = small();
+    a.send(">1=1");
+    a.export("to-pay.csv", &as_rows(&Vec::from_iter((1000..2000).map(|it| (format!("RE{it}"), it)))));
+    assert_eq!(a.run("pay to-pay.csv --out run.csv")["transfers"], 1000);
+    let laptop = a.recovered("laptop");
+    (a, laptop)
+}
+
+#[test]
+#[should_panic(expected = "known bug: another computer cannot repeat a run beyond the book's room")]
+fn a_run_beyond_the_books_room_can_be_repeated_on_another_computer() {
+    let (_, laptop) = after_a_run_beyond_the_room();
+    let report = laptop.attempt("pay to-pay.csv --out again.csv").pop().unwrap();
+    if report["error"].is_null() {
+        assert_eq!((report["transfers"].as_u64(), report["is_repeated"].as_bool()), (Some(1000), Some(true)));
+    }
+    assert!(
+        report["error"].is_null(),
+        "known bug: another computer cannot repeat a run beyond the book's room"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: a computer that cannot get the record asks for good")]
+fn a_computer_stops_asking_about_new_payees_although_the_only_whole_record_is_lost() {
+    let (a, laptop) = after_a_run_beyond_the_room();
+    fs::remove_dir_all(a.folder()).unwrap();
+    laptop.quiet_nights(200);
+    laptop.send(">1=1");
+    laptop.run("contact Landlord --not-a-member");
+    propose(&laptop, "M1", &[("Landlord", "40.00", "Bill 7001")]);
+    let report = laptop.attempt(BY_PROPOSAL).pop().unwrap();
+    assert_ne!(
+        report["error"]["code"], "repeated_transfer",
+        "known bug: a computer that cannot get the record asks for good"
+    );
+}
+
 #[test]
 fn a_payment_outlasts_servers_that_lose_its_book_although_another_computer_goes_on() {
     let a = after_a_setoff();
@@ -240,6 +316,42 @@ fn a_second_computer_knows_the_accounts_of_earlier_documents_and_payments() {
         let laptop = a.recovered("laptop");
         laptop.run("send inbox");
         assert_eq!(left_out(&laptop.attempt(&to_the_bank(&a, 9))[0]), "42:changed_account");
+    }
+}
+
+/// A proposal that pays one bill of B's to this account.
+fn propose_to(a: &Desk, account: &str, number: &str, euros: &str) {
+    propose(a, number, &[("Bravo", euros, number)]);
+    let creditor = format!("</Cdtr><CdtrAcct><Id><IBAN>{account}</IBAN></Id></CdtrAcct>");
+    a.write("proposal.xml", &a.read("proposal.xml").replace("</Cdtr>", &creditor));
+}
+
+#[test]
+fn the_account_that_a_proposal_has_paid_counts_against_a_later_einvoice() {
+    let a = after_a_setoff();
+    propose_to(&a, BRAVO, "RE3", "70.00");
+    a.run(BY_PROPOSAL);
+    issue(&a, "RE5=140", 9, &to(OTHER));
+    a.run("send --add inbox");
+    assert!(left_out(&a.attempt(&to_the_bank(&a, 9))[0]).contains("RE5:changed_account"));
+}
+
+#[test]
+fn a_proposal_pays_no_account_that_documents_or_payments_contradict_until_a_person_accepts_it() {
+    for was_paid in [false, true] {
+        let a = Desk::new();
+        a.run("contact Bravo B");
+        issue(&a, "RE41=25", 1, &to(BRAVO));
+        issue(&a, "RE42=140 RE43=9", 20, &to(BRAVO));
+        a.run("send inbox");
+        was_paid.then(|| a.run(&to_the_bank(&a, 1)));
+        propose_to(&a, OTHER, "RE42", "140.00");
+        assert_eq!((&*a.error_of(BY_PROPOSAL), a.offered("RE42")), ("changed_account", 140));
+        a.run(&format!("{BY_PROPOSAL} --new-account {OWN},{OTHER}"));
+        assert_eq!(a.run(BY_PROPOSAL)["is_repeated"], true);
+        propose_to(&a, OTHER, "RE43", "9.00");
+        a.run(BY_PROPOSAL);
+        assert_eq!(transfers(&a), "9");
     }
 }
 

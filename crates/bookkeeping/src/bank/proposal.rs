@@ -36,6 +36,8 @@ pub struct Transfer {
     pub line: usize,
     /// Its creditor's name, or else its account.
     pub payee: String,
+    /// Its creditor's account, normalised, if it gives one.
+    pub account: Option<String>,
     /// Its amount, in whichever currency.
     pub cents: u64,
     /// What it is for.
@@ -241,6 +243,7 @@ impl<'a> Reader<'a> {
         Ok(Transfer {
             line,
             payee,
+            account: names[2..].iter().map(|it| key(it)).find(|it| !it.is_empty()),
             cents,
             purpose,
             credits,

@@ -31,7 +31,7 @@ pub struct Paying {
     pub net_transfers: Vec<NetTransfer>,
     /// Those that pay no bill of the book.
     pub other_transfers: Vec<OtherTransfer>,
-    /// To which account each bill is paid, if we write that.
+    /// To which account each bill is paid, if its file says.
     pub accounts: BTreeMap<Key, String>,
     /// See [`PaymentRun::ticket`](super::PaymentRun::ticket).
     pub ticket: u32,

@@ -45,7 +45,7 @@ pub struct PaidBill {
     pub billed: Option<(u64, Option<Day>)>,
     /// What was to be paid, if there was a figure.
     pub cents: Option<u64>,
-    /// The supplier's account, if a file of ours named it.
+    /// The supplier's account, if its payment file named it.
     pub account: Option<String>,
 }
 
