@@ -67,6 +67,7 @@ pub(crate) fn serve(
         attempt: Digest::of("gridlock v1 links of an attempt", &(attempt.id, CIRCUIT)),
         members: attempt.members(),
         channels: party::tuning(&books.roster.job).channels(),
+        strands: party::strands(&books.roster.job, 1),
         least_rate: cx.least_rate(&books.roster.job),
         timeout: time_to_connect(cx.allowance(active, attempt)),
         is_wanted: &|| computing(cx, active).is_some_and(has_time_to_connect),

@@ -7,6 +7,8 @@ use gridlock_mpc::{self as committee, Committee, Tuning};
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use serde::{Deserialize, Serialize};
 
+use crate::links::strands_for;
+
 /// From this round trip on, a committee sends more to wait less.
 const FAR_APART: Duration = Duration::from_millis(8);
 
@@ -50,6 +52,11 @@ pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, distance: Distance) ->
     tuning.workers += Tuning::for_lanes(lanes_of_a_shard(job, 1)).channels() - tuning.channels();
     tuning.trip_bits = distance.trip_bits().filter(|_| distance.has_flights(job)).unwrap_or(0);
     if distance == Distance::NEAR { tuning } else { tuning.far_apart() }
+}
+
+/// The first shard connects before their number is known, and counts as alone.
+pub(crate) fn strands(job: &Job, shards: usize) -> usize {
+    strands_for(lanes_of_a_shard(job, 1), shards)
 }
 
 pub(crate) fn committee_of(members: Servers) -> Committee {

@@ -16,7 +16,7 @@ use gridlock_protocol::{Charter, Digest, SecretKey};
 
 use crate::{
     committee::party::committee_of,
-    links::{Links, Meter, Plan, Port, TlsChannel, TlsNetwork},
+    links::{Links, Meter, Plan, Port, TlsChannel, TlsNetwork, strands_for},
     measure::sparing::Sparing,
 };
 use gridlock_rules::run::{Complaint, Servers};
@@ -58,7 +58,7 @@ pub fn with_member<T>(
 ) -> io::Result<T> {
     let network = Box::new(TlsNetwork::new(charter.clone(), key, listener)?);
     let (port, meter) = (Port::new(&charter, key, network)?, Arc::new(Meter::default()));
-    let links = connect(&port, members, tuning.channels(), least_rate, &meter)?;
+    let links = connect(&port, members, tuning.channels(), strands_for(tuning.lanes, 1), least_rate, &meter)?;
     let member = Member::new(port.me, committee_of(members), &[0; 32], tuning, Arc::new(links.lanes));
     let mut control = Control { channel: links.control, meter, sparing: Sparing::default() };
     Ok(work(&mut member.map_err(io::Error::other)?, &mut control))
@@ -68,11 +68,20 @@ pub(crate) fn connect(
     port: &Port,
     members: Servers,
     channels: usize,
+    strands: usize,
     least_rate: Option<f64>,
     meter: &Arc<Meter>,
 ) -> io::Result<Links> {
     let timeout = Duration::from_secs(120);
-    let plan = Plan { attempt: Digest([0; 32]), members, channels, least_rate, timeout, is_wanted: &|| true };
+    let plan = Plan {
+        attempt: Digest([0; 32]),
+        members,
+        channels,
+        strands,
+        least_rate,
+        timeout,
+        is_wanted: &|| true,
+    };
     let is_open = AtomicBool::new(true);
     thread::scope(|scope| {
         scope.spawn(|| port.listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));

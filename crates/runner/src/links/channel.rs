@@ -25,6 +25,8 @@ pub(crate) struct TlsChannel {
     pub(super) urgency: Urgency,
     /// What the messages to each server have been charged.
     charged: [u64; ServerId::COUNT],
+    /// By server, which strand takes the next message.
+    turns: [usize; ServerId::COUNT],
     messages_sent: Arc<AtomicU64>,
 }
 
@@ -36,6 +38,7 @@ impl TlsChannel {
             index,
             urgency: Urgency::HIGHEST,
             charged: Default::default(),
+            turns: [index.into(); ServerId::COUNT],
         }
     }
 
@@ -69,7 +72,9 @@ impl TlsChannel {
         let (frame, meter) = ([&header.encode(), message].concat(), &self.multiplexer.meter);
         self.messages_sent.fetch_add(1, Ordering::Relaxed);
         meter.count_bytes(frame.len());
-        match self.multiplexer.outbox(to).push(self.index, urgency, frame) {
+        let turn = self.turns[to.index()];
+        self.turns[to.index()] += 1;
+        match self.multiplexer.outbox(to, turn).push(self.index, urgency, frame) {
             true => Ok(()),
             false => Err(meter.halt(RunFault::Disconnected.by(to))),
         }
@@ -83,7 +88,7 @@ impl TlsChannel {
         }
         message.copy_from_slice(&theirs);
         if let Some(taken) = credit {
-            self.multiplexer.outbox(from).credit(self.index, taken);
+            self.multiplexer.outbox(from, 0).credit(self.index, taken);
         }
         Ok(())
     }
@@ -115,7 +120,7 @@ impl TlsChannel {
         }
         let _waiting = meter.waiting();
         loop {
-            if state.streams[peer.index()].has_ended {
+            if state.streams[peer.index()].has_ended() {
                 return Err(meter.halt(RunFault::Disconnected.by(peer)));
             }
             self.multiplexer.wait(inbox, &mut state, peer);

@@ -1,4 +1,4 @@
-//! The connection from one peer, and whose turn it is to read it.
+//! One strand from a peer, and whose turn it is to read it.
 //!
 //! Waking a thread costs more than a narrow layer's gates. So a channel's owner who has to wait may read the connection
 //! itself, for all channels, as the leader does in Leader/Followers (Schmidt et al., 2000). The receiving thread then

@@ -1,4 +1,4 @@
-//! The threads between an attempt's channels and its connections: for each peer, one that sends and one that
+//! The threads between an attempt's channels and its connections: for each strand, one that sends and one that
 //! receives. The latter never waits for a channel, so no channel holds up another.
 
 use std::{
@@ -34,9 +34,9 @@ const LINGER: Duration = Duration::from_secs(10);
 /// What the channels and the threads share.
 pub(super) struct Multiplexer {
     pub peers: Servers,
-    /// By peer.
-    outboxes: [Option<Outbox>; ServerId::COUNT],
-    incoming: [Option<Incoming>; ServerId::COUNT],
+    /// By peer, and then by strand.
+    outboxes: [Vec<Outbox>; ServerId::COUNT],
+    incoming: [Vec<Incoming>; ServerId::COUNT],
     echoes: [Mutex<Echo>; ServerId::COUNT],
     /// With several lanes some owner is nearly always asleep, so the receiving threads could never stand back.
     owners_may_read: bool,
@@ -56,6 +56,7 @@ pub(crate) struct Connections {
 }
 
 impl Connections {
+    /// Each peer's connections come in the order of their strands.
     pub(super) fn start(
         outgoing: Vec<(ServerId, Connection)>,
         incoming: Vec<(ServerId, Connection)>,
@@ -64,31 +65,32 @@ impl Connections {
         pacer: Option<Arc<Pacer>>,
         meter: Arc<Meter>,
     ) -> io::Result<Self> {
-        let mut outboxes = [const { None }; ServerId::COUNT];
+        let mut outboxes = [const { Vec::new() }; ServerId::COUNT];
         for (peer, wire) in outgoing {
-            outboxes[peer.index()] = Some(Outbox::new(peer, wire, channels, pacer.clone()));
+            outboxes[peer.index()].push(Outbox::new(wire, channels, pacer.as_ref().map(Pacer::add_sender)));
         }
         let peers: Servers = incoming.iter().map(|&(peer, _)| peer).collect();
-        let mut by_peer = [const { None }; ServerId::COUNT];
+        let mut by_peer = [const { Vec::new() }; ServerId::COUNT];
         for (peer, wire) in incoming {
-            by_peer[peer.index()] = Some(Incoming::new(wire));
+            by_peer[peer.index()].push(Incoming::new(wire));
         }
+        let strands = by_peer.iter().map(Vec::len).max().unwrap_or(1);
         let multiplexer = Arc::new(Multiplexer {
             peers,
             incoming: by_peer,
             echoes: Default::default(),
-            owners_may_read: channels < Tuning::for_lanes(2).channels(),
+            owners_may_read: strands == 1 && channels < Tuning::for_lanes(2).channels(),
             outboxes,
-            inboxes: (0..channels).map(|_| Inbox::default()).collect(),
+            inboxes: (0..channels).map(|channel| Inbox::new(channel, strands)).collect(),
             meter,
             pacer,
             is_stopped: AtomicBool::new(false),
         });
         let mut connections = Self { multiplexer, senders: Vec::new(), receivers: Vec::new(), holds };
-        for peer in peers.iter() {
-            let sender = connections.spawn("link-sender", move |shared| shared.outbox(peer).run())?;
+        for (peer, strand) in peers.iter().flat_map(|peer| (0..strands).map(move |strand| (peer, strand))) {
+            let sender = connections.spawn("link-sender", move |shared| shared.outbox(peer, strand).run())?;
             connections.senders.push(sender);
-            let receiver = connections.spawn("link-receiver", move |shared| shared.receive(peer))?;
+            let receiver = connections.spawn("link-receiver", move |shared| shared.receive(peer, strand))?;
             connections.receivers.push(receiver);
         }
         // With fewer lanes nobody can be spared.
@@ -131,8 +133,10 @@ impl Drop for Connections {
 }
 
 impl Multiplexer {
-    pub fn outbox(&self, peer: ServerId) -> &Outbox {
-        self.outboxes[peer.index()].as_ref().expect("it is a member")
+    /// The strands take turns. Credits and pings have the first.
+    pub fn outbox(&self, peer: ServerId, turn: usize) -> &Outbox {
+        let strands = &self.outboxes[peer.index()];
+        &strands[turn % strands.len()]
     }
 
     /// The mean of late, if it has been measured.
@@ -144,57 +148,60 @@ impl Multiplexer {
     pub fn wait(&self, inbox: &Inbox, state: &mut MutexGuard<'_, InboxState>, peer: ServerId) {
         let incoming = self.incoming(peer);
         match self.owners_may_read.then(|| incoming.borrow_for_owner()).flatten() {
-            Some(reader) => unlocked(state, || self.read(peer, reader)),
+            Some(reader) => unlocked(state, || self.read(peer, 0, reader)),
             None => inbox.sleep(state, peer, incoming),
         }
     }
 
+    /// The strand that knows of the owners who sleep. They read only if there is no other.
     fn incoming(&self, peer: ServerId) -> &Incoming {
-        self.incoming[peer.index()].as_ref().expect("it is a member")
+        &self.incoming[peer.index()][0]
     }
 
     /// By the clock alone. A thread that wakes for messages would ask only while the peer is awake.
     fn ping(&self) {
         while !self.is_stopped.load(Relaxed) {
             let due = self.peers.iter().filter(|peer| self.echoes[peer.index()].lock().ping(clock::now()));
-            due.for_each(|peer| self.outbox(peer).signal(Header::Ping));
+            due.for_each(|peer| self.outbox(peer, 0).signal(Header::Ping));
             thread::sleep(PING_EVERY);
         }
     }
 
-    fn receive(&self, peer: ServerId) {
+    fn receive(&self, peer: ServerId, strand: usize) {
         while !self.is_stopped.load(Relaxed) {
-            if let Some(reader) = self.incoming(peer).borrow_for_receiver() {
-                self.read(peer, reader);
+            if let Some(reader) = self.incoming[peer.index()][strand].borrow_for_receiver() {
+                self.read(peer, strand, reader);
             }
         }
-        self.end_streams(peer);
+        self.end_strand(peer, strand);
     }
 
     /// Delivers what has arrived, or arrives within a moment. It gives the reader back unless the connection has ended.
-    fn read(&self, peer: ServerId, mut reader: Box<Reader>) {
+    fn read(&self, peer: ServerId, strand: usize, mut reader: Box<Reader>) {
         let Reader { wire, scratch, pending } = &mut *reader;
         let outcome = wire.fill(scratch).and_then(|has_read| match has_read {
             true => Ok(true),
             false => wire.stream.wait(Event::Readable, HALT_LATENCY).and_then(|()| wire.fill(scratch)),
         });
-        let delivered = self.deliver(peer, wire, pending).map_err(|complaint| self.meter.halt(complaint));
+        let delivered =
+            self.deliver(peer, strand, wire, pending).map_err(|complaint| self.meter.halt(complaint));
         match outcome.is_ok() && delivered.is_ok() {
-            true => self.incoming(peer).give_back(reader),
-            false => self.end_streams(peer),
+            true => self.incoming[peer.index()][strand].give_back(reader),
+            false => self.end_strand(peer, strand),
         }
     }
 
-    fn end_streams(&self, peer: ServerId) {
+    fn end_strand(&self, peer: ServerId, strand: usize) {
         self.inboxes
             .iter()
-            .for_each(|inbox| inbox.update(peer, self.incoming(peer), |stream| stream.has_ended = true));
+            .for_each(|inbox| inbox.update(peer, self.incoming(peer), |stream| stream.end(strand)));
     }
 
     /// Acts on every frame that is complete. `pending` is the header of a message that is not.
     fn deliver(
         &self,
         peer: ServerId,
+        strand: usize,
         wire: &mut Connection,
         pending: &mut Option<Header>,
     ) -> Result<(), Complaint> {
@@ -221,15 +228,15 @@ impl Multiplexer {
                     let mut message = vec![0; length as usize];
                     wire.take(&mut message);
                     self.pacer.iter().for_each(|pacer| pacer.count_arrival(message.len(), clock::now()));
-                    if !inbox(channel)?.update(peer, incoming, |stream| stream.put(topic, message)) {
+                    if !inbox(channel)?.update(peer, incoming, |stream| stream.put(strand, topic, message)) {
                         return Err(malformed);
                     }
                 }
-                Header::Ping => self.outbox(peer).signal(Header::Pong),
+                Header::Ping => self.outbox(peer, 0).signal(Header::Pong),
                 Header::Pong => self.echoes[peer.index()].lock().note_pong(clock::now()),
                 Header::Credit { channel, taken } => {
                     let inbox = inbox(channel)?;
-                    if taken > self.outbox(peer).departed(channel) {
+                    if taken > self.outboxes[peer.index()].iter().map(|it| it.departed(channel)).sum() {
                         return Err(malformed);
                     }
                     inbox.update(peer, incoming, |stream| stream.taken_by_peer = taken);

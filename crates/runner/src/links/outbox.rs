@@ -1,4 +1,4 @@
-//! All that waits to go to one peer. The most urgent message leaves first.
+//! All that waits to go on one strand to a peer. The most urgent message leaves first.
 //!
 //! The kernel takes little more than it can send at once, so what waits for the link waits here, where it can
 //! still be passed. A thread that finds the connection idle writes its own message, which saves a wake-up.
@@ -8,7 +8,6 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     io::{self, IoSlice},
-    sync::Arc,
     time::Instant,
 };
 
@@ -16,12 +15,11 @@ use gridlock_circuit::Urgency;
 use gridlock_platform::clock;
 use gridlock_platform::network::{Connection, Event};
 use gridlock_platform::sync::{Condvar, Mutex, MutexGuard, unlocked};
-use gridlock_sharing::ServerId;
 
 use super::{
     frame::{Header, charge},
     meter::HALT_LATENCY,
-    pacer::Pacer,
+    pacer::Paced,
 };
 
 /// A message up to this long costs the link next to nothing, and passes all longer ones.
@@ -32,8 +30,7 @@ const WRITE_BYTES: usize = 64 << 10;
 pub(super) struct Outbox {
     state: Mutex<State>,
     has_work: Condvar,
-    peer: ServerId,
-    pacer: Option<Arc<Pacer>>,
+    pacer: Option<Paced>,
 }
 
 struct State {
@@ -72,12 +69,12 @@ struct Rank {
 }
 
 impl Outbox {
-    pub fn new(peer: ServerId, mut wire: Connection, channels: usize, pacer: Option<Arc<Pacer>>) -> Self {
+    pub fn new(mut wire: Connection, channels: usize, pacer: Option<Paced>) -> Self {
         wire.stream.keep_send_queue_short();
         wire.stream.expect_bursts();
         let queue = Queue::new(channels);
         let state = State { queue, wire: Some(wire), is_full: false, is_broken: false, closing_at: None };
-        Self { state: state.into(), has_work: Condvar::default(), peer, pacer }
+        Self { state: state.into(), has_work: Condvar::default(), pacer }
     }
 
     /// Queues a whole frame, and never waits for the peer. False if the connection has failed.
@@ -153,7 +150,7 @@ impl Outbox {
     fn not_before(&self, state: &State) -> Option<Instant> {
         let pacer = self.pacer.as_ref().filter(|_| !state.is_full)?;
         let rank = state.queue.first().filter(|rank| !rank.is_short)?;
-        pacer.not_before(self.peer, rank.urgency, clock::now())
+        pacer.not_before(rank.urgency, clock::now())
     }
 
     /// Makes one write, or waits a moment for room to finish the last. Others may queue meanwhile.

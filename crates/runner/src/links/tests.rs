@@ -56,11 +56,21 @@ fn committee_with<T: Send>(
     channels: usize,
     act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync,
 ) -> Vec<T> {
+    committee_on(1, channels, act)
+}
+
+/// The same on so many strands.
+fn committee_on<T: Send>(
+    strands: usize,
+    channels: usize,
+    act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync,
+) -> Vec<T> {
     let (members, (_, ports)) = (ServerId::ALL[..5].iter().copied().collect(), ports());
     let member = |port: &Port| {
         let meter = Arc::default();
         let mut links =
-            crate::committee::standalone::connect(port, members, channels, Some(1e8), &meter).unwrap();
+            crate::committee::standalone::connect(port, members, channels, strands, Some(1e8), &meter)
+                .unwrap();
         (act(port.me, &mut links, &meter), links)
     };
     thread::scope(|scope| {
@@ -92,9 +102,13 @@ fn all_can_send_more_than_the_kernel_buffers_before_any_receives_and_one_may_pau
 /// Short messages pass long ones, but only those of other channels.
 #[test]
 fn long_and_short_messages_of_a_channel_arrive_in_order() {
+    [1, MOST_STRANDS].into_iter().for_each(send_long_and_short_messages);
+}
+
+fn send_long_and_short_messages(strands: usize) {
     let (count, tag) = (3 * (MAX_UNREAD_BYTES / MAX_MESSAGE_BYTES - 1), Topic::ExchangeHop.into());
     let message = |i: usize| vec![i as u8; if i.is_multiple_of(3) { MAX_MESSAGE_BYTES } else { 1 }];
-    committee_with(2, |me, links, _| {
+    committee_on(strands, 2, |me, links, _| {
         let (peers, mut channel) = (links.control.peers(), links.lanes.channel(1));
         let pairs = || (0..count).flat_map(|i| peers.iter().map(move |&peer| (i, peer)));
         pairs().for_each(|(i, peer)| channel.send(peer, tag, &message(i)).unwrap());
@@ -180,7 +194,7 @@ fn frames_that_would_take_unbounded_memory_or_make_no_sense_are_laid_at_the_send
     for frames in attacks {
         committee_with(1, |me, links, _| {
             if me == ONE {
-                links.connections.multiplexer().outbox(TWO).push(0, Urgency::HIGHEST, frames.clone());
+                links.connections.multiplexer().outbox(TWO, 0).push(0, Urgency::HIGHEST, frames.clone());
             } else if me == TWO {
                 let bystander = ServerId::ALL[2];
                 assert_eq!(links.control.recv(bystander, 7, &mut [0]), Err(RunFault::CheckFailed.by(ONE)));
@@ -201,6 +215,45 @@ fn what_was_sent_before_a_hang_up_arrives_and_then_the_hang_up_does() {
         if me == TWO {
             links.control.recv(ONE, 7, &mut [0; 4]).unwrap();
             assert_eq!(links.control.recv(ONE, 7, &mut [0; 4]), Err(RunFault::Disconnected.by(ONE)));
+        }
+    });
+}
+
+#[test]
+fn a_strand_that_ends_first_loses_nothing_of_the_others() {
+    let (hung_up, count) = (Barrier::new(5), 3 * MOST_STRANDS + 1);
+    let message =
+        |i: usize| vec![i as u8; if i.is_multiple_of(MOST_STRANDS) { MAX_MESSAGE_BYTES } else { 1 }];
+    committee_on(MOST_STRANDS, 0, |me, links, _| {
+        if me == ONE {
+            (0..count).for_each(|i| links.control.send(TWO, 7, &message(i)).unwrap());
+            links.connections.close();
+        }
+        hung_up.wait();
+        if me == TWO {
+            for i in 0..count {
+                let mut received = vec![0xff; message(i).len()];
+                links.control.recv(ONE, 7, &mut received).unwrap();
+                assert!(received == message(i));
+            }
+            assert_eq!(links.control.recv(ONE, 7, &mut [0]), Err(RunFault::Disconnected.by(ONE)));
+        }
+    });
+}
+
+/// None of them is the next message, and no strand has a window's worth.
+#[test]
+fn messages_out_of_turn_count_against_one_window() {
+    let header = Header::Message { channel: 0, topic: 7, length: MAX_MESSAGE_BYTES as u64 };
+    let message = [&header.encode()[..], &vec![0; MAX_MESSAGE_BYTES]].concat();
+    let frames = message.repeat(WINDOW_BYTES as usize / MAX_MESSAGE_BYTES / 2);
+    committee_on(MOST_STRANDS, 0, |me, links, _| {
+        if me == ONE {
+            for strand in 1..4 {
+                links.connections.multiplexer().outbox(TWO, strand).push(0, Urgency::HIGHEST, frames.clone());
+            }
+        } else if me == TWO {
+            assert_eq!(links.control.recv(ONE, 7, &mut [0]), Err(RunFault::CheckFailed.by(ONE)));
         }
     });
 }
@@ -422,7 +475,8 @@ fn a_member_that_is_down_is_named_at_once_and_the_others_are_not_hung_up_on() {
     drop(ports.remove(0));
     let (attempt, members) = (Digest([0; 32]), ServerId::ALL[..3].iter().copied().collect());
     let timeout = Duration::from_secs(120);
-    let plan = Plan { attempt, members, channels: 0, least_rate: None, timeout, is_wanted: &|| true };
+    let plan =
+        Plan { attempt, members, channels: 0, strands: 1, least_rate: None, timeout, is_wanted: &|| true };
     let (is_open, began) = (AtomicBool::new(true), Instant::now());
     let (outcome, wire) = thread::scope(|scope| {
         scope.spawn(|| ports[1].listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
@@ -446,6 +500,7 @@ fn an_address_with_the_wrong_key_is_not_called_until_it_turns_the_caller_away() 
         attempt: Digest([0; 32]),
         members: Servers::of([TWO, liar]),
         channels: 0,
+        strands: 1,
         least_rate: None,
         timeout: Duration::from_secs(3),
         is_wanted: &|| true,

@@ -38,6 +38,7 @@ pub(super) fn run(site: &Arc<Site>, port: &Port, middleware: &dyn Middleware, sh
         attempt: Digest::of("gridlock v1 links of a shard", &(attempt, CIRCUIT, shard)),
         members,
         channels: tuning_of_a_shard(job, placement.shards(), Distance::NEAR).channels(),
+        strands: party::strands(job, placement.shards()),
         least_rate,
         timeout: timeout * CONNECT_TIMEOUTS,
         is_wanted: &|| site.trouble().is_none(),
