@@ -20,7 +20,7 @@ use gridlock_sharing::{HeldSeeds, ServerId};
 use super::{assignment::Assignment, line::BEAT, orders::Order, site::Site};
 use crate::{
     circuit::Start,
-    committee::party::{Distance, committee_of, complaint_of, tuning_of_a_shard},
+    committee::party::{Distance, committee_of, complaint_of, strands, tuning_of_a_shard},
     links::{Heartbeats, Links, Meter, Plan, Port, TlsTransport},
     measure::silences::NOISE,
     middleware::Middleware,
@@ -38,7 +38,7 @@ pub(super) fn run(site: &Arc<Site>, port: &Port, middleware: &dyn Middleware, sh
         attempt: Digest::of("gridlock v1 links of a shard", &(attempt, CIRCUIT, shard)),
         members,
         channels: tuning_of_a_shard(job, placement.shards(), Distance::NEAR).channels(),
-        strands: party::strands(job, placement.shards()),
+        strands: strands(job, placement.shards()),
         least_rate,
         timeout: timeout * CONNECT_TIMEOUTS,
         is_wanted: &|| site.trouble().is_none(),
@@ -208,7 +208,7 @@ mod tests {
                 return Ok(None);
             }
             let mut links =
-                standalone::connect(&ports[me.index()], members, 0, None, &Arc::default()).unwrap();
+                standalone::connect(&ports[me.index()], members, 0, 1, None, &Arc::default()).unwrap();
             let mut run = Leader::begin(&(), &fabric, &job, Start::Input(secret.share(me))).unwrap();
             let mut sparing = Sparing::default();
             thread::scope(|scope| {
