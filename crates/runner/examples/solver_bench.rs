@@ -1,7 +1,7 @@
-//! What real steps of the solver take on a committee, over the same links as a run.
+//! What real steps of the circuit take on a committee, over the same links as a run.
 //!
 //! ```text
-//! cargo run --release -p gridlock-runner --example solver_bench -- --firms 40000
+//! cargo run --release -p gridlock-runner --example solver_bench -- --firms 40000 --from join --steps 30
 //! solver_bench --firms 400000 --member 1 --peers a:7000,b:7000,c:7000,d:7000,e:7000 --keep /tmp/mock-ups
 //! ```
 
@@ -24,9 +24,9 @@ struct Args {
     /// Firms in the run.
     #[arg(long, default_value_t = 40_000)]
     firms: u64,
-    /// Start from the first sweep, and not from the descent's first Newton step.
-    #[arg(long)]
-    sweeps: bool,
+    /// Where to start: join, descent, sweeps or splitting.
+    #[arg(long, default_value = "descent", value_parser = landmark)]
+    from: Landmark,
     /// Take this many steps from there in the clear.
     #[arg(long, default_value_t = 0)]
     skip: usize,
@@ -72,15 +72,24 @@ fn main() -> Result<(), Box<dyn Error>> {
     })
 }
 
+fn landmark(name: &str) -> Result<Landmark, &'static str> {
+    match name {
+        "join" => Ok(Landmark::Join),
+        "descent" => Ok(Landmark::Descent),
+        "sweeps" => Ok(Landmark::Sweeps),
+        "splitting" => Ok(Landmark::Splitting),
+        _ => Err("there is no such place in a run"),
+    }
+}
+
 fn start(args: &Args, job: &Job) -> Result<Checkpoint, Box<dyn Error>> {
-    let landmark = if args.sweeps { Landmark::Sweeps } else { Landmark::Descent };
-    let name = format!("{landmark:?}-{}-{}", args.skip, args.firms);
+    let name = format!("{:?}-{}-{}", args.from, args.skip, args.firms);
     let path = args.keep.as_ref().map(|folder| folder.join(name));
     if let Some(bytes) = path.as_ref().and_then(|path| fs::read(path).ok()) {
         return Ok(decode(&bytes)?);
     }
     // A run that is resumed sets up its routes again, on this backend.
-    let mock_up = mock_up(job, landmark)?;
+    let mock_up = mock_up(job, args.from)?;
     let parts = mock_up.parts().into_iter().map(|id| (id.clone(), mock_up.part(&id))).collect();
     let mut run = Run::resume(job, &mock_up.cursor(), parts)?;
     let mut clear = Clear::new(rayon::current_num_threads());
@@ -115,7 +124,8 @@ fn measure(
     member: &mut Member,
     control: &mut Control,
 ) -> Result<(), Box<dyn Error>> {
-    let _pages = KeepFreedPages::for_now();
+    // As in a run.
+    let _pages = (args.from != Landmark::Join).then(KeepFreedPages::for_now);
     for step in 0..args.steps {
         let slow = Vec::from(control.spare_the_slow(member)?);
         let spared = if step % args.spare_every == 0 { &slow[..] } else { &[] };
