@@ -1,21 +1,16 @@
 //! Secret tables stored row by row, the form in which public reordering is cheap.
 
 use std::cell::Cell;
-use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 
-use gridlock_kernels::transpose::{to_planes, to_rows};
+use gridlock_kernels::transpose::to_rows;
 use rayon::prelude::*;
 
-use crate::evaluated::among_all_lanes;
 use crate::fetched::{Copies, Fetched, OwnRows};
-use crate::{Bits, Column, Cut, Fabric, Selection, ShardLost, Span};
+use crate::{Bits, Column, Cut, Fabric, ShardLost, Span, pool};
 
 /// Rows are transposed in batches that fit in the cache.
-const BATCH_ROWS: usize = 2048;
-/// Enough to keep all cores busy on buckets of uneven sizes.
-const PAIRING_TASKS: usize = 64;
+pub(crate) const BATCH_ROWS: usize = 2048;
 
 /// A secret table in which each row is a whole number of 64-bit words. Each shard holds an [even](Fabric::even) part.
 pub struct Rows {
@@ -84,25 +79,6 @@ impl Rows {
         }
     }
 
-    /// All rows of several tables of one width, in an order that follows from their lengths. Few rows leave their shards.
-    pub fn pooled(tables: &[Rc<Self>]) -> Self {
-        let planes = tables[0].column.planes();
-        let parts = (0..planes).flat_map(|plane| tables.iter().map(move |table| table.column.plane(plane)));
-        let len = tables.iter().map(|table| table.column.len()).sum();
-        let own = Column::from_words(planes, len, Vec::from_iter(parts).concat());
-        let Self { row_words, cut, fabric, .. } = &*tables[0];
-        let held = tables[1..].iter().fold(cut.clone(), |cut, table| cut.plus(&table.cut));
-        let cut = fabric.even(held.rows());
-        let [held, wanted] = [&held, &cut].map(|cut| cut.map(|row| 64 * row_words * row));
-        Self {
-            column: fabric.recut_or_zeros(own, &held, &wanted),
-            row_words: *row_words,
-            cut,
-            fabric: fabric.clone(),
-            copies: Cell::default(),
-        }
-    }
-
     /// The number of words in a row.
     pub fn row_words(&self) -> usize {
         self.row_words
@@ -132,68 +108,19 @@ impl Rows {
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
     pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
-        let lanes = span.ranges();
-        let pieces = self.gather(&lanes[self.fabric.lanes(lanes.len())], width, source);
-        let mut pieces = Vec::from_iter(pieces.into_iter().map(Vec::into_iter));
-        let column =
-            |_| among_all_lanes(&self.fabric, lanes.len(), pieces.iter_mut().filter_map(Iterator::next));
-        (0..width).map(column).map(|pieces| Bits::known(span, false, pieces)).collect()
+        pool::pick(&[self], span, width, source)
     }
 
-    /// [`Rows::pick`], quicker where `source` gives the same row many times running.
-    pub fn pick_runs(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
-        let source = &source;
-        let starts =
-            |lane: Range<usize>| lane.clone().map(move |i| i == lane.start || source(i) != source(i - 1));
-        let firsts =
-            |lane: Range<usize>| lane.clone().zip(starts(lane)).filter(|run| run.1).map(|run| source(run.0));
-        let rows: Vec<usize> = span.ranges().into_par_iter().flat_map_iter(firsts).collect();
-        let starts = Selection::from_lanes(span, starts);
-        self.pick(starts.chosen(), width, |run| rows[run]).iter().map(|bits| bits.spread(&starts)).collect()
+    /// The rows that each shard holds.
+    pub(crate) fn cut(&self) -> &Cut {
+        &self.cut
     }
 
-    /// [`Rows::pick`] for both sides of a sort's comparisons. Each of the `buckets` has a `count` of `pairs` of rows, whose
-    /// second is often that of the pair before.
-    pub fn pick_pairs<B: Sync, P: Iterator<Item = [u32; 2]>>(
-        &self,
-        lanes: usize,
-        width: usize,
-        buckets: &[B],
-        count: impl Fn(&B) -> usize + Sync,
-        pairs: impl Fn(&B) -> P + Sync,
-    ) -> [Vec<Bits>; 2] {
-        let tasks = buckets.par_chunks(buckets.len().div_ceil(PAIRING_TASKS).max(1));
-        let counts: Vec<usize> = tasks.clone().map(|buckets| buckets.iter().map(&count).sum()).collect();
-        let span = Span::even(lanes, counts.iter().sum());
-        let mut all = vec![[0; 2]; span.len()];
-        let mut rest = &mut all[..];
-        let places = counts.iter().map(|&count| rest.split_off_mut(..count).expect("the counts add up"));
-        tasks.zip(Vec::from_iter(places)).for_each(|(buckets, places)| {
-            buckets.iter().flat_map(&pairs).enumerate().for_each(|(i, pair)| places[i] = pair);
-        });
-        [
-            self.pick(&span, width, |i| all[i][0] as usize),
-            self.pick_runs(&span, width, |i| all[i][1] as usize),
-        ]
+    pub(crate) fn fabric(&self) -> &Fabric {
+        &self.fabric
     }
 
-    /// [`Rows::pick`] for some ranges of the new table.
-    pub(crate) fn gather(
-        &self,
-        ranges: &[Range<usize>],
-        width: usize,
-        source: impl Fn(usize) -> usize + Sync,
-    ) -> Vec<Vec<Column>> {
-        let fetched =
-            self.fetch(width.div_ceil(64), ranges.par_iter().flat_map_iter(|rows| rows.clone().map(&source)));
-        let planes = self.column.planes();
-        ranges
-            .par_iter()
-            .map(|rows| to_columns(&fetched, planes, rows.len(), width, |i| source(rows.start + i)))
-            .collect()
-    }
-
-    fn fetch(&self, words: usize, rows: impl ParallelIterator<Item = usize>) -> Fetched<'_> {
+    pub(crate) fn fetch(&self, words: usize, rows: impl ParallelIterator<Item = usize>) -> Fetched<'_> {
         let own = OwnRows { column: &self.column, row_words: self.row_words, cut: &self.cut };
         let earlier = self.copies.take();
         let fetched = own.fetch(&self.fabric, words, rows, &earlier);
@@ -205,31 +132,4 @@ impl Rows {
         });
         fetched
     }
-}
-
-fn to_columns(
-    fetched: &Fetched,
-    planes: usize,
-    rows: usize,
-    width: usize,
-    source: impl Fn(usize) -> usize,
-) -> Vec<Column> {
-    let mut table = vec![Column::zeros(planes, rows); width];
-    let (mut starts, mut words) = (Vec::new(), Vec::new());
-    for first in (0..rows).step_by(BATCH_ROWS) {
-        let end = rows.min(first + BATCH_ROWS);
-        starts.clear();
-        starts.extend((first..end).map(|row| fetched.locate(source(row))));
-        for plane in 0..planes {
-            let from = fetched.plane(plane);
-            for (word, group) in table.chunks_mut(64).enumerate() {
-                words.clear();
-                words.extend(starts.iter().map(|&(shard, start)| from[shard][start + word]));
-                let targets =
-                    group.iter_mut().map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
-                to_planes(&words, &mut targets.collect::<Vec<_>>());
-            }
-        }
-    }
-    table
 }

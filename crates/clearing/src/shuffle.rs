@@ -5,14 +5,13 @@
 //! shuffled again, and rid of its dummies. `docs/long-shuffles.md` shows that this reveals nothing.
 
 use gridlock_circuit::{
-    Abort, Bits, Int, Key, Leak, Machine, Opener, Rows, SecretState, Selection, Span, Table, Vector,
+    Abort, Bits, Int, Key, Leak, Machine, Opener, Pool, SecretState, Selection, Span, Table, Vector,
 };
 use serde::{Deserialize, Serialize};
 
 /// Each is numbered, by block or by bucket.
 const BUCKETS: Key<Vector> = Key::new("buckets of block");
 const DEALT: Key<Table> = Key::new("dealt block");
-const MIXED: Key<Table> = Key::new("mixed bucket");
 
 /// A block has too few dummies for a bucket with a probability below e to the minus this, which is 2^-92.
 const SURETY: usize = 64;
@@ -66,6 +65,16 @@ impl Shuffle {
         self.mixed == self.buckets()
     }
 
+    /// The shuffled table, once it [is done](Self::is_done). It stays in the state, bucket by bucket.
+    pub fn result(&self, state: &SecretState, result: Key<Table>) -> Pool {
+        (0..self.buckets()).map(|bucket| state.rows(result.numbered(bucket))).collect()
+    }
+
+    /// Drops that.
+    pub fn remove(&self, state: &mut SecretState, result: Key<Table>) {
+        (0..self.buckets()).for_each(|bucket| state.remove(result.numbered(bucket)));
+    }
+
     /// Those of a dealt block's rows that are in a bucket.
     fn rows_of(&self, block: usize, bucket: usize) -> Vec<usize> {
         let stripes = self.bounds[block].windows(2).skip(bucket).step_by(self.buckets());
@@ -84,7 +93,7 @@ impl Shuffle {
         let span = table[0].span().clone();
         self.width = table.len();
         if self.blocks == 1 {
-            state.put_rows(result, opener.shuffle(table)?);
+            state.put_rows(result.numbered(0), opener.shuffle(table)?);
             self.bounds.push(vec![0, span.len()]);
             self.mixed = 1;
             return Ok(());
@@ -139,15 +148,11 @@ impl Shuffle {
         let is_row = opener.open(&table.pick(&span, 1, |row| row)[0], Leak::BucketsOfShuffledRows)?;
         let rows = Vec::from_iter((0..span.len()).filter(|&row| is_row[row]));
         let kept = table.pick(&Span::even(opener.lanes(), rows.len()), width, |i| rows[i]);
-        state.put_rows(MIXED.numbered(self.mixed), opener.pack(&kept[1..])?);
-        drop((table, kept));
+        state.put_rows(result.numbered(self.mixed), opener.pack(&kept[1..])?);
 
         self.mixed += 1;
         if self.is_done() {
             (0..self.blocks).for_each(|block| state.remove(DEALT.numbered(block)));
-            let buckets = (0..self.mixed).map(|bucket| state.take_rows(MIXED.numbered(bucket)));
-            let pooled = Rows::pooled(&Vec::from_iter(buckets));
-            state.put_rows(result, pooled);
         }
         Ok(())
     }
@@ -219,8 +224,8 @@ mod tests {
         while !shuffle.is_done() {
             shuffle.mix(opener, state, RESULT).unwrap();
         }
-        assert_eq!(state.ids().len(), 1);
-        let rows = state.rows(RESULT).pick(&Span::even(lanes, blocks.iter().sum()), 21, |row| row);
+        assert_eq!(state.ids().len(), shuffle.buckets());
+        let rows = shuffle.result(state, RESULT).pick(&Span::even(lanes, blocks.iter().sum()), 21, |row| row);
         (opener.open_rows(&rows, Leak::ShuffledPermutation).unwrap(), shuffle)
     }
 
@@ -247,6 +252,23 @@ mod tests {
                 });
             }
         });
+    }
+
+    /// A checkpoint would seal a new table all over again.
+    #[test]
+    fn no_mix_writes_more_than_its_bucket() {
+        let mut backend = Clear::new(1);
+        let (opener, state) = (&mut Opener::new(&mut backend).unwrap(), &mut SecretState::default());
+        let mut shuffle = Shuffle::new(opener, state, &[1000; 4]).unwrap();
+        while shuffle.next_block().is_some() {
+            shuffle.deal(opener, state, Int::positions(&Span::even(1, 1000)).bits().to_vec(), RESULT).unwrap();
+        }
+        while !shuffle.is_done() {
+            state.step += 1;
+            shuffle.mix(opener, state, RESULT).unwrap();
+            let fresh = state.ids().into_iter().filter(|id| id.step == state.step);
+            assert!(fresh.map(|id| state.export(&id).len() / 64).sum::<usize>() < 1200);
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use gridlock_circuit::{Bits, Rows};
+use gridlock_circuit::{Bits, Pool};
 use rayon::prelude::*;
 
 /// If a level shrank the buckets by a lower factor, that would save few comparisons, for many more levels.
@@ -61,7 +61,7 @@ impl Progress {
     }
 
     /// Both sides of the next level's comparisons, in the first `width` columns of the `table`.
-    pub fn pairs(&self, lanes: usize, table: &Rows, width: usize) -> [Vec<Bits>; 2] {
+    pub fn pairs(&self, lanes: usize, table: &Pool, width: usize) -> [Vec<Bits>; 2] {
         table.pick_pairs(lanes, width, &self.splits, Split::comparisons, |split| split.pairs(&self.order))
     }
 
