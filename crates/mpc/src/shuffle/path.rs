@@ -36,6 +36,29 @@ const LONG: Itinerary = Itinerary {
     heirs: [[4, 3, 1, 2, 0, 4, 1, 2, 3], [4, 1, 3, 1, 2, 4, 2, 1, 0]],
 };
 
+/// A lone pass on the long path loads one link twice and eight not at all, and one link may carry far less than a member
+/// can send. So passes take these *lineups* in turn, going forward and going backward: who gets each leaver's share, and who is
+/// king. The first are those of [`LONG`]. All take five trips, and together they load no link more than once a pass.
+/// `journal/join/at-the-links-rate.md` has the search.
+const LINEUPS: [[([usize; HOPS - 1], usize); Path::LINEUPS]; 2] = [
+    [
+        (LONG.heirs[0], 0),
+        ([4, 4, 1, 1, 0, 0, 1, 2, 2], 3),
+        ([2, 2, 1, 3, 3, 0, 4, 4, 2], 0),
+        ([4, 4, 1, 1, 0, 0, 1, 2, 3], 3),
+        ([4, 3, 4, 1, 3, 0, 4, 2, 2], 0),
+        ([4, 3, 1, 1, 3, 0, 4, 4, 2], 3),
+    ],
+    [
+        (LONG.heirs[1], 0),
+        ([4, 4, 3, 3, 3, 1, 4, 2, 0], 2),
+        ([0, 0, 3, 1, 3, 3, 2, 2, 2], 0),
+        ([4, 4, 3, 3, 1, 3, 4, 2, 0], 0),
+        ([0, 4, 4, 1, 3, 3, 2, 1, 0], 0),
+        ([4, 4, 3, 3, 3, 1, 4, 1, 2], 1),
+    ],
+];
+
 /// Three trips, which is the fewest. Among all such it loads the links most evenly: see `journal/exchanges/passes-of-three-trips.md`.
 const SHORT: Itinerary = Itinerary {
     holders: [
@@ -74,6 +97,7 @@ pub struct Path {
     pub hand_overs: [HandOver; HOPS - 1],
     /// Those of the opposite direction.
     back: [HandOver; HOPS - 1],
+    turn: usize,
 }
 
 /// A member leaves the trio, and sends its share.
@@ -94,6 +118,9 @@ pub struct Leg {
 }
 
 impl Path {
+    /// How many the long path has.
+    pub const LINEUPS: usize = 6;
+
     /// Paths that are turned by different amounts keep different links busy.
     pub fn new(turn: usize, is_short: bool) -> Self {
         let Itinerary { holders, heirs } = if is_short { SHORT } else { LONG };
@@ -102,7 +129,21 @@ impl Path {
         let [forward, backward] = heirs.map(|heirs| heirs.map(|heir| (heir != ALL).then(|| party(heir))));
         let mut reversed = holders;
         reversed.reverse();
-        Self { holders, hand_overs: hand_overs(holders, forward), back: hand_overs(reversed, backward) }
+        Self { holders, hand_overs: hand_overs(holders, forward), back: hand_overs(reversed, backward), turn }
+    }
+
+    /// The same trios with other heirs and another king, for one pass. This path must already run in that `direction`.
+    /// The short path has only one lineup.
+    pub fn with_lineup(mut self, direction: Direction, lineup: usize) -> Self {
+        if self.sender_to_all().is_none() {
+            let party = |index: usize| PartyIndex::ALL[index].after(self.turn);
+            let (heirs, king) = LINEUPS[direction as usize][lineup];
+            self.hand_overs = hand_overs(self.holders, heirs.map(|heir| Some(party(heir))));
+            let last = &mut self.holders[HOPS - 1];
+            let place = last.iter().position(|&holder| holder == party(king));
+            last.swap(0, place.expect("a king is in the last trio"));
+        }
+        self
     }
 
     pub fn reverse(&mut self) {
@@ -175,10 +216,29 @@ fn hand_overs(
 mod tests {
     use super::*;
 
-    fn both_ways(is_short: bool) -> [Path; 2] {
+    /// With every lineup, the forward ones first.
+    fn both_ways(is_short: bool) -> [Path; 2 * Path::LINEUPS] {
         let mut paths = [Path::new(3, is_short); 2];
         paths[1].reverse();
-        paths
+        std::array::from_fn(|number| {
+            let direction = [Direction::Forward, Direction::Backward][number / Path::LINEUPS];
+            paths[direction as usize].with_lineup(direction, number % Path::LINEUPS)
+        })
+    }
+
+    #[test]
+    fn the_long_paths_lineups_take_five_trips_and_load_no_link_more_than_once_a_pass() {
+        for paths in both_ways(false).chunks(Path::LINEUPS) {
+            let mut links = Vec::new();
+            for path in paths {
+                assert_eq!(path.rounds(), 4);
+                let [king, others @ ..] = path.holders(HOPS - 1);
+                links.extend(path.hand_overs.map(|it| (it.leaver, it.heir.unwrap())));
+                links.extend(others.into_iter().flat_map(|other| [(other, king), (king, other)]));
+            }
+            links.sort();
+            assert!(links.chunk_by(|one, next| one == next).all(|uses| uses.len() <= Path::LINEUPS));
+        }
     }
 
     #[test]
