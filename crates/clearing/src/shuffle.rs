@@ -23,7 +23,8 @@ const STRIPES: usize = gridlock_circuit::MOST_SHARDS;
 /// The public state of a shuffle. A run has one at a time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shuffle {
-    blocks: usize,
+    /// The rows of each.
+    blocks: Vec<usize>,
     width: usize,
     /// For each block that is dealt, where the rows of each bucket of each stripe begin, and where the last ones end.
     bounds: Vec<Vec<usize>>,
@@ -36,28 +37,29 @@ impl Shuffle {
     /// It must draw all in one step. If a resumed run kept some and drew others anew, the rows that stayed in their
     /// buckets would show which block they are from.
     pub fn new(opener: &mut Opener, state: &mut SecretState, blocks: &[usize]) -> Result<Self, Abort> {
-        let shuffle = Self { blocks: blocks.len(), width: 0, bounds: Vec::new(), mixed: 0 };
-        if shuffle.blocks > 1 {
+        let shuffle = Self { blocks: blocks.into(), width: 0, bounds: Vec::new(), mixed: 0 };
+        if blocks.len() > 1 {
             for (block, &len) in blocks.iter().enumerate() {
                 let buckets =
                     opener.random(&Span::even(opener.lanes(), len), shuffle.buckets().ilog2() as usize);
                 state.put(opener, &[BUCKETS.numbered(block).with(&buckets)])?;
             }
         }
+        shuffle.expect(opener)?;
         Ok(shuffle)
     }
 
     fn buckets(&self) -> usize {
-        self.blocks.next_power_of_two()
+        self.blocks().next_power_of_two()
     }
 
     pub fn blocks(&self) -> usize {
-        self.blocks
+        self.blocks.len()
     }
 
     /// The block that is to be [dealt](Self::deal) next.
     pub fn next_block(&self) -> Option<usize> {
-        Some(self.bounds.len()).filter(|&block| block < self.blocks)
+        Some(self.bounds.len()).filter(|&block| block < self.blocks())
     }
 
     /// Whether the result is in the state.
@@ -75,6 +77,18 @@ impl Shuffle {
         (0..self.buckets()).for_each(|bucket| state.remove(result.numbered(bucket)));
     }
 
+    /// Tells the backend the rows of all deals and mixes that are left.
+    fn expect(&self, machine: &mut Machine) -> Result<(), Abort> {
+        if let [lone] = self.blocks[..] {
+            return machine.expect_shuffles(&[lone]);
+        }
+        let buckets = self.buckets();
+        let dealt = |&len: &usize| len + buckets * 2 * margin(len / buckets);
+        let bucket: usize = self.blocks.iter().map(|len| len / buckets + margin(len / buckets)).sum();
+        let deals = self.blocks[self.bounds.len()..].iter().map(dealt);
+        machine.expect_shuffles(&Vec::from_iter(deals.chain(std::iter::repeat_n(bucket, buckets - self.mixed))))
+    }
+
     /// Those of a dealt block's rows that are in a bucket.
     fn rows_of(&self, block: usize, bucket: usize) -> Vec<usize> {
         let stripes = self.bounds[block].windows(2).skip(bucket).step_by(self.buckets());
@@ -89,10 +103,11 @@ impl Shuffle {
         mut table: Vec<Bits>,
         result: Key<Table>,
     ) -> Result<(), Abort> {
+        self.expect(opener)?;
         let block = self.bounds.len();
         let span = table[0].span().clone();
         self.width = table.len();
-        if self.blocks == 1 {
+        if self.blocks() == 1 {
             state.put_rows(result.numbered(0), opener.shuffle(table)?);
             self.bounds.push(vec![0, span.len()]);
             self.mixed = 1;
@@ -131,6 +146,7 @@ impl Shuffle {
         state: &mut SecretState,
         result: Key<Table>,
     ) -> Result<(), Abort> {
+        self.expect(opener)?;
         // The first column tells rows from dummies.
         let width = 1 + self.width;
         let piece = |block| {
@@ -138,12 +154,8 @@ impl Shuffle {
             let span = Span::even(opener.lanes(), rows.len());
             state.rows(DEALT.numbered(block)).pick(&span, width, |i| rows[i])
         };
-        let table = stacked((0..self.blocks).map(piece).collect());
+        let table = stacked((0..self.blocks()).map(piece).collect());
         let span = table[0].span().clone();
-        if self.mixed + 1 < self.buckets() {
-            // The next bucket is as long.
-            opener.expect_routes(2, span.len());
-        }
         let table = opener.shuffle(table)?;
         let is_row = opener.open(&table.pick(&span, 1, |row| row)[0], Leak::BucketsOfShuffledRows)?;
         let rows = Vec::from_iter((0..span.len()).filter(|&row| is_row[row]));
@@ -152,7 +164,7 @@ impl Shuffle {
 
         self.mixed += 1;
         if self.is_done() {
-            (0..self.blocks).for_each(|block| state.remove(DEALT.numbered(block)));
+            (0..self.blocks()).for_each(|block| state.remove(DEALT.numbered(block)));
         }
         Ok(())
     }

@@ -89,7 +89,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
                 self.cut();
                 return Ok(Some(SplitStage { round: round + 1, task: Task::Shuffle }));
             }
-            Task::Uncut => self.uncut(),
+            Task::Uncut => self.uncut()?,
             Task::Unnet => self.unnet(),
             Task::Unsort => {
                 self.unsort()?;
@@ -112,7 +112,14 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         }
         let [keys, others] = arcs.columns(self.is_light);
         Sort::begin(self.splitting.machine, &keys, &others, self.blocks.span().len())?;
+        self.expect_fold()?;
         Ok(Task::Compare(Sort::levels(self.splitting.graph, arcs.size.span().len())))
+    }
+
+    /// The sort leaves the links idle half of the time. The last round has no fold, and is short.
+    fn expect_fold(&mut self) -> Result<(), Abort> {
+        let is_last = self.number + 1 == self.splitting.rows.len();
+        if is_last { Ok(()) } else { self.splitting.machine.expect_shuffles(&[self.blocks.span().len()]) }
     }
 
     /// The last round drops all that does not cancel.
@@ -155,6 +162,8 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         for (key, column) in keys.into_iter().zip(columns) {
             self.put(key, column.with_bits(folded.drain(..column.bits().len()).as_slice()));
         }
+        let rows = self.splitting.plan().unsorted(self.number + 1);
+        self.splitting.machine.expect_shuffles(&[rows])?;
         Ok(Task::Lay)
     }
 
@@ -189,11 +198,13 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         self.splitting.machine.expect_routes(1, rows);
     }
 
-    fn uncut(&mut self) -> Task {
+    fn uncut(&mut self) -> Result<Task, Abort> {
+        let rows = Vec::from_iter((0..=self.number).rev().map(|round| self.splitting.plan().restored(round)));
+        self.splitting.machine.expect_shuffles(&rows)?;
         let [record, dropped] = [PIECES.numbered(self.number), DROPPED].map(|key| self.take(key));
         let [size_bits, _] = self.widths;
         self.put(DROPPED, lines::undo(&self.blocks, &record, &low(&dropped, size_bits)));
-        if self.is_light { self.expect_unsort() } else { Task::Unnet }
+        Ok(if self.is_light { self.expect_unsort() } else { Task::Unnet })
     }
 
     fn unnet(&mut self) -> Task {
@@ -203,7 +214,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn expect_unsort(&mut self) -> Task {
-        let rows = self.splitting.plan().unsorted(self.number).max(self.blocks.span().len());
+        let rows = self.splitting.plan().restored(self.number);
         self.splitting.machine.expect_routes(1, rows);
         Task::Unsort
     }
