@@ -98,7 +98,10 @@ pub(crate) fn gather(
         start = own.end;
     }
     let planes = tables[0].column().planes();
-    ranges.par_iter().map(|rows| all.to_columns(planes, rows.len(), width, |i| source(rows.start + i))).collect()
+    ranges
+        .par_iter()
+        .map(|rows| all.to_columns(planes, rows.len(), width, |i| source(rows.start + i)))
+        .collect()
 }
 
 /// The tables as far as one shard can read them.
@@ -137,8 +140,9 @@ impl AllFetched<'_> {
                 for (word, group) in table.chunks_mut(64).enumerate() {
                     words.clear();
                     words.extend(starts.iter().map(|&(shard, start)| from[shard][start + word]));
-                    let targets =
-                        group.iter_mut().map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
+                    let targets = group
+                        .iter_mut()
+                        .map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
                     to_planes(&words, &mut targets.collect::<Vec<_>>());
                 }
             }

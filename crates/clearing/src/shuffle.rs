@@ -86,7 +86,8 @@ impl Shuffle {
         let dealt = |&len: &usize| len + buckets * 2 * margin(len / buckets);
         let bucket: usize = self.blocks.iter().map(|len| len / buckets + margin(len / buckets)).sum();
         let deals = self.blocks[self.bounds.len()..].iter().map(dealt);
-        machine.expect_shuffles(&Vec::from_iter(deals.chain(std::iter::repeat_n(bucket, buckets - self.mixed))))
+        machine
+            .expect_shuffles(&Vec::from_iter(deals.chain(std::iter::repeat_n(bucket, buckets - self.mixed))))
     }
 
     /// Those of a dealt block's rows that are in a bucket.
@@ -273,7 +274,9 @@ mod tests {
         let (opener, state) = (&mut Opener::new(&mut backend).unwrap(), &mut SecretState::default());
         let mut shuffle = Shuffle::new(opener, state, &[1000; 4]).unwrap();
         while shuffle.next_block().is_some() {
-            shuffle.deal(opener, state, Int::positions(&Span::even(1, 1000)).bits().to_vec(), RESULT).unwrap();
+            shuffle
+                .deal(opener, state, Int::positions(&Span::even(1, 1000)).bits().to_vec(), RESULT)
+                .unwrap();
         }
         while !shuffle.is_done() {
             state.step += 1;

@@ -42,6 +42,7 @@ pub use fault::Fault;
 pub use member::Member;
 pub use prss::KeyUse;
 pub use sealing::{Mark, Part};
+pub use shuffle::LINEUPS;
 pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Topic, Transport};
 pub use tuning::Tuning;
 

@@ -22,6 +22,7 @@ fn shuffle_zeros(
         Fate::Deliver
     });
     (harness.tuning.workers, harness.tuning.short_rows) = (1, if is_short { rows } else { 0 });
+    harness.tuning.only_lineup = Some(0);
     let outcomes = harness.run(|_, member| {
         member.shuffle(vec![Column::zeros(PLANES, rows); width])?;
         member.open(&Column::zeros(PLANES, 1))

@@ -185,7 +185,7 @@ fn flipping_every_row_in_either_shard_or_both_before_a_hop_and_after_it_is_caugh
             }
             Fate::Deliver
         });
-        harness.tuning.short_rows = short_rows;
+        (harness.tuning.short_rows, harness.tuning.only_lineup) = (short_rows, Some(0));
         let table = Table::new(2 * COLUMNS_A_SHARD, &vec![0; ROWS]);
         let outcomes = harness.run_shards(2, |me, member| {
             let shuffled = member.shuffle(own(&table, me, member))?;

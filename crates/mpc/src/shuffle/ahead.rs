@@ -54,7 +54,8 @@ impl Exchanges {
         let body = move || {
             workers.iter_mut().for_each(|worker| worker.is_ahead = true);
             let mut rota = workers[0].new_rota();
-            let set_ups = all_hops.into_iter().map(|hops| set_up(hops(), Vec::new(), ways, &mut workers, &mut rota));
+            let set_ups =
+                all_hops.into_iter().map(|hops| set_up(hops(), Vec::new(), ways, &mut workers, &mut rota));
             let set_ups = set_ups.collect();
             (workers, set_ups)
         };

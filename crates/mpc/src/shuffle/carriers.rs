@@ -9,7 +9,7 @@ use gridlock_circuit::{Cut, Fabric, Recut, ShardLost};
 
 use super::hops::Hops;
 use super::matrix::BitMatrix;
-use super::path::Path;
+use super::path::{LINEUPS, Path};
 
 /// Fewer bits than this take less time on a link than a trip does, and are not worth another carrier.
 const BITS_A_CARRIER: usize = 1 << 18;
@@ -18,21 +18,21 @@ const BITS_A_CARRIER: usize = 1 << 18;
 pub struct Rota {
     shards: usize,
     next: usize,
-    lineups: usize,
+    only_lineup: Option<usize>,
     /// For each direction.
     next_lineups: [usize; 2],
 }
 
 impl Rota {
-    pub fn new(shards: usize, lineups: usize) -> Self {
-        Self { shards, next: 0, lineups, next_lineups: [0; 2] }
+    pub fn new(shards: usize, only_lineup: Option<usize>) -> Self {
+        Self { shards, next: 0, only_lineup, next_lineups: [0; 2] }
     }
 
     /// The path of the next pass through these hops.
     pub fn path(&mut self, hops: &Hops) -> Path {
         let next = &mut self.next_lineups[hops.direction as usize];
-        let lineup = std::mem::replace(next, (*next + 1) % self.lineups);
-        hops.path.with_lineup(hops.direction, lineup)
+        let lineup = std::mem::replace(next, (*next + 1) % LINEUPS);
+        hops.path.with_lineup(hops.direction, self.only_lineup.unwrap_or(lineup))
     }
 
     /// One shard carries all columns, which takes the least work.
@@ -112,7 +112,7 @@ mod tests {
     #[test]
     fn no_shard_carries_two_long_columns_more_than_another() {
         for shards in 1..=16 {
-            let mut rota = Rota::new(shards, 1);
+            let mut rota = Rota::new(shards, None);
             let mut loads = vec![0; shards];
             let widths = [1, 6, 6, 3, 8, 7, 2, 2, 5];
             for width in widths {

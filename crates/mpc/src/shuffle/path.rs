@@ -36,11 +36,14 @@ const LONG: Itinerary = Itinerary {
     heirs: [[4, 3, 1, 2, 0, 4, 1, 2, 3], [4, 1, 3, 1, 2, 4, 2, 1, 0]],
 };
 
+/// How many choices of heirs and a king a long pass has.
+pub const LINEUPS: usize = 6;
+
 /// A lone pass on the long path loads one link twice and eight not at all, and one link may carry far less than a member
 /// can send. So passes take these *lineups* in turn, going forward and going backward: who gets each leaver's share, and who is
 /// king. The first are those of [`LONG`]. All take five trips, and together they load no link more than once a pass.
 /// `journal/join/at-the-links-rate.md` has the search.
-const LINEUPS: [[([usize; HOPS - 1], usize); Path::LINEUPS]; 2] = [
+const HEIRS_AND_KINGS: [[([usize; HOPS - 1], usize); LINEUPS]; 2] = [
     [
         (LONG.heirs[0], 0),
         ([4, 4, 1, 1, 0, 0, 1, 2, 2], 3),
@@ -118,9 +121,6 @@ pub struct Leg {
 }
 
 impl Path {
-    /// How many the long path has.
-    pub const LINEUPS: usize = 6;
-
     /// Paths that are turned by different amounts keep different links busy.
     pub fn new(turn: usize, is_short: bool) -> Self {
         let Itinerary { holders, heirs } = if is_short { SHORT } else { LONG };
@@ -137,7 +137,7 @@ impl Path {
     pub fn with_lineup(mut self, direction: Direction, lineup: usize) -> Self {
         if self.sender_to_all().is_none() {
             let party = |index: usize| PartyIndex::ALL[index].after(self.turn);
-            let (heirs, king) = LINEUPS[direction as usize][lineup];
+            let (heirs, king) = HEIRS_AND_KINGS[direction as usize][lineup];
             self.hand_overs = hand_overs(self.holders, heirs.map(|heir| Some(party(heir))));
             let last = &mut self.holders[HOPS - 1];
             let place = last.iter().position(|&holder| holder == party(king));
@@ -217,18 +217,18 @@ mod tests {
     use super::*;
 
     /// With every lineup, the forward ones first.
-    fn both_ways(is_short: bool) -> [Path; 2 * Path::LINEUPS] {
+    fn both_ways(is_short: bool) -> [Path; 2 * LINEUPS] {
         let mut paths = [Path::new(3, is_short); 2];
         paths[1].reverse();
         std::array::from_fn(|number| {
-            let direction = [Direction::Forward, Direction::Backward][number / Path::LINEUPS];
-            paths[direction as usize].with_lineup(direction, number % Path::LINEUPS)
+            let direction = [Direction::Forward, Direction::Backward][number / LINEUPS];
+            paths[direction as usize].with_lineup(direction, number % LINEUPS)
         })
     }
 
     #[test]
     fn the_long_paths_lineups_take_five_trips_and_load_no_link_more_than_once_a_pass() {
-        for paths in both_ways(false).chunks(Path::LINEUPS) {
+        for paths in both_ways(false).chunks(LINEUPS) {
             let mut links = Vec::new();
             for path in paths {
                 assert_eq!(path.rounds(), 4);
@@ -237,7 +237,7 @@ mod tests {
                 links.extend(others.into_iter().flat_map(|other| [(other, king), (king, other)]));
             }
             links.sort();
-            assert!(links.chunk_by(|one, next| one == next).all(|uses| uses.len() <= Path::LINEUPS));
+            assert!(links.chunk_by(|one, next| one == next).all(|uses| uses.len() <= LINEUPS));
         }
     }
 

@@ -11,7 +11,7 @@ mod matrix;
 mod views;
 
 use gridlock_circuit::Way;
-use gridlock_mpc::Committee;
+use gridlock_mpc::{Committee, LINEUPS};
 use gridlock_sharing::Pair;
 
 use self::views::{Experiment, Operation, Width};
@@ -83,10 +83,10 @@ fn coalitions(committee: Committee, operation: Operation) -> impl Iterator<Item 
     })
 }
 
-fn assert_is_private(committee: Committee, operations: &[Operation]) {
+fn assert_is_private(committee: Committee, lineup: usize, operations: &[Operation]) {
     for &operation in operations {
         for coalition in coalitions(committee, operation) {
-            let ranks = Ranks::measure(&Experiment { committee, coalition, operation, leak: None });
+            let ranks = Ranks::measure(&Experiment { committee, coalition, operation, lineup, leak: None });
             let case = format!("{operation:?} in {committee}, seen by {coalition}: {ranks:?}");
             assert!(ranks.of_keys > 0 && ranks.hide_the_secrets(), "{case}");
             // The shares of an opened value are uniform only among those that have this value. A return to a
@@ -99,7 +99,8 @@ fn assert_is_private(committee: Committee, operations: &[Operation]) {
 fn assert_is_found(operation: Operation, leak: Kind) {
     let committee = crate::without([3, 6]);
     let is_found = |coalition| {
-        let ranks = Ranks::measure(&Experiment { committee, coalition, operation, leak: Some(leak) });
+        let ranks =
+            Ranks::measure(&Experiment { committee, coalition, operation, lineup: 0, leak: Some(leak) });
         if operation == Operation::CheckOfGates { !ranks.are_uniform() } else { !ranks.hide_the_secrets() }
     };
     assert!(coalitions(committee, operation).any(is_found), "{operation:?} seems to need no {leak:?}");
@@ -107,17 +108,25 @@ fn assert_is_found(operation: Operation, leak: Kind) {
 
 #[test]
 fn what_two_servers_receive_is_uniform_whatever_the_secrets() {
-    assert_is_private(crate::without([3, 6]), &OPERATIONS);
+    assert_is_private(crate::without([3, 6]), 0, &OPERATIONS);
 }
 
 #[test]
 fn what_two_servers_receive_is_uniform_in_every_committee() {
-    Committee::all().for_each(|committee| assert_is_private(committee, &OPERATIONS));
+    Committee::all().for_each(|committee| assert_is_private(committee, 0, &OPERATIONS));
+}
+
+#[test]
+fn long_passes_hide_the_secrets_with_every_lineup() {
+    let [forward, backward] =
+        [false, true].map(|is_inverse| Operation::Exchange { is_inverse, is_short: false });
+    let operations = [[forward, backward], TO_LANES].concat();
+    (1..LINEUPS).for_each(|lineup| assert_is_private(crate::without([3, 6]), lineup, &operations));
 }
 
 #[test]
 fn returns_to_lanes_hide_the_secrets_in_every_committee_and_need_their_masks() {
-    Committee::all().for_each(|committee| assert_is_private(committee, &TO_LANES));
+    Committee::all().for_each(|committee| assert_is_private(committee, 0, &TO_LANES));
     for operation in TO_LANES {
         assert_is_found(operation, Kind::Mask);
         assert_is_found(operation, Kind::ZeroSharing);

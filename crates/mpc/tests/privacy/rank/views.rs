@@ -84,6 +84,8 @@ pub struct Experiment {
     pub committee: Committee,
     pub coalition: Pair,
     pub operation: Operation,
+    /// That of every pass on the long path, since they are samples of one thing.
+    pub lineup: usize,
     pub leak: Option<Kind>,
 }
 
@@ -154,6 +156,7 @@ impl Experiment {
     fn tuning(&self) -> Tuning {
         let narrow =
             Tuning { workers: 1, term_layers: 1, one_trip_words: 16 * WORDS, ..Tuning::for_lanes(LANES) };
+        let only_lineup = Some(self.lineup);
         let wide = Tuning { one_trip_words: 0, direct_words: 0, chunk_words: CHUNK_WORDS, ..narrow };
         match self.operation {
             Operation::Gates(width)
@@ -169,9 +172,9 @@ impl Experiment {
             Operation::ToldAndOpened | Operation::RandomBits | Operation::Exchange { is_short: true, .. } => {
                 narrow
             }
-            Operation::Exchange { is_short: false, .. } => Tuning { short_rows: 0, ..narrow },
+            Operation::Exchange { is_short: false, .. } => Tuning { short_rows: 0, only_lineup, ..narrow },
             Operation::ExchangeToLanes { .. } => {
-                Tuning { workers: 1, short_rows: 0, ..Tuning::for_lanes(KEPT_ROWS.len()) }
+                Tuning { workers: 1, short_rows: 0, only_lineup, ..Tuning::for_lanes(KEPT_ROWS.len()) }
             }
         }
     }
