@@ -28,7 +28,7 @@ pub struct Ahead {
 }
 
 impl Exchanges {
-    /// Says what the next shuffles and one-way routes will be. The tags of each leave when the one before is done.
+    /// Says what the next shuffles and one-way routes will be. The tags of each leave with the table of the one before.
     pub fn expect_shuffles(&mut self, cuts: impl Iterator<Item = Cut>) -> Result<(), Fault> {
         let short_rows = self.party().tuning.short_rows;
         self.expected = cuts.filter(|cut| cut.rows() > short_rows).collect();
