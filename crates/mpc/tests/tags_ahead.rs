@@ -4,7 +4,7 @@ mod tables;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
 use gridlock_mpc::{Fault, Member, PLANES, Topic};
@@ -31,10 +31,10 @@ fn has_tags(message: &Message) -> bool {
 }
 
 fn shuffled(me: ServerId, member: &mut Member, rows: usize) -> Result<Vec<u64>, Abort> {
-    let numbers = Vec::from_iter(0..rows as u64);
-    let table = member.shuffle(Table::new(6, &numbers).share(me))?;
+    static NUMBERS: LazyLock<Table> = LazyLock::new(|| Table::new(6, &Vec::from_iter(0..ROWS as u64)));
+    let table = member.shuffle(NUMBERS.share(me).iter().map(|column| column.window(0, rows)).collect())?;
     let opened = open(member, &table)?;
-    assert!(BTreeSet::from_iter(&opened).into_iter().eq(&numbers));
+    assert!(BTreeSet::from_iter(opened.clone()).into_iter().eq(0..rows as u64));
     Ok(opened)
 }
 

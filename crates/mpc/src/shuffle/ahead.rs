@@ -82,7 +82,7 @@ impl Exchanges {
     }
 
     /// Waits for all that is ahead. Its passes count as made now, so the next check has their claims and transcripts.
-    fn take_over(&mut self) -> Result<(), Fault> {
+    pub fn take_over(&mut self) -> Result<(), Fault> {
         let Some(Ahead { thread, .. }) = self.ahead.take() else { return Ok(()) };
         let (mut workers, set_ups) = thread.join().unwrap_or_else(|bug| resume_unwind(bug));
         workers.iter_mut().for_each(|worker| worker.is_ahead = false);
