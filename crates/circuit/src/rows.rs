@@ -14,7 +14,7 @@ pub(crate) const BATCH_ROWS: usize = 2048;
 
 /// A secret table in which each row is a whole number of 64-bit words. Each shard holds an [even](Fabric::even) part.
 pub struct Rows {
-    column: Column,
+    column: Arc<Column>,
     row_words: usize,
     cut: Cut,
     fabric: Fabric,
@@ -35,18 +35,18 @@ impl Rows {
         assert_eq!(bits % row_bits, 0);
         let cut = fabric.even(bits / row_bits);
         let column = fabric.deal(column, &cut.map(|row| row * row_words))?;
-        Ok(Self { column, row_words, cut, fabric: fabric.clone(), copies: Cell::default() })
+        Ok(Self { column: column.into(), row_words, cut, fabric: fabric.clone(), copies: Cell::default() })
     }
 
     /// Undoes [`Rows::deal`]. The first shard gets all rows, and the others an empty column.
     pub fn collect(&self) -> Column {
         let held = self.cut.map(|row| 64 * self.row_words * row);
-        self.fabric.recut_or_zeros(self.column.clone(), &held, &self.fabric.only_at(0, held.rows()))
+        self.fabric.recut_or_zeros(Column::clone(&self.column), &held, &self.fabric.only_at(0, held.rows()))
     }
 
     /// A word for each row of at most 64 columns in the clear.
     pub(crate) fn words_of(table: &[Column]) -> Vec<u64> {
-        Self::pack(&Fabric::default(), table[0].len(), table).column.into_words()
+        Arc::unwrap_or_clone(Self::pack(&Fabric::default(), table[0].len(), table).column).into_words()
     }
 
     /// Transposes this shard's part of columns that have `all_rows` bits each.
@@ -71,7 +71,7 @@ impl Rows {
                 });
         }
         Self {
-            column,
+            column: column.into(),
             row_words,
             cut: fabric.even(all_rows),
             fabric: fabric.clone(),
@@ -89,6 +89,11 @@ impl Rows {
         &self.column
     }
 
+    /// The same for another thread.
+    pub(crate) fn shared_column(&self) -> Arc<Column> {
+        self.column.clone()
+    }
+
     /// A new table, with a row for each list of `N` rows in this one, whose rows are single words.
     pub fn extract<const N: usize>(&self, rows: impl Iterator<Item = [usize; N]> + Clone + Sync) -> Self {
         assert_eq!(self.row_words, 1);
@@ -103,7 +108,13 @@ impl Rows {
             let read = |(shard, at): (usize, usize)| from[shard][at];
             own().enumerate().for_each(|(i, row)| to[i] = row.map(|word| read(fetched.locate(word))));
         });
-        Self { column, row_words: N, cut, fabric: self.fabric.clone(), copies: Cell::default() }
+        Self {
+            column: column.into(),
+            row_words: N,
+            cut,
+            fabric: self.fabric.clone(),
+            copies: Cell::default(),
+        }
     }
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.

@@ -23,6 +23,7 @@
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -283,9 +284,14 @@ impl SecretState {
 
     /// A part as one column: its rows end to end, or its bits one after another. Each shard has its own rows.
     pub fn export(&self, id: &PartId) -> Column {
+        Arc::unwrap_or_clone(self.export_shared(id))
+    }
+
+    /// The same, without copying a table.
+    pub fn export_shared(&self, id: &PartId) -> Arc<Column> {
         match &self.parts[&id.name].1 {
-            Secret::Rows(rows) => Column::concat(rows.column().planes(), [rows.column()].into_iter()),
-            Secret::Int(bits) => Evaluated::concat(bits),
+            Secret::Rows(rows) => rows.shared_column(),
+            Secret::Int(bits) => Evaluated::concat(bits).into(),
             Secret::Recorded(_) => panic!("`{}` was never evaluated", id.name),
         }
     }

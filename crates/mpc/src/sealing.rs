@@ -40,14 +40,14 @@ pub struct Part {
     /// That of its mask.
     pub label: Label,
     /// Its rows of the first vector, then of the second, and so on.
-    pub own: Column,
+    pub own: Arc<Column>,
     /// The whole part is so many vectors of one length, end to end.
     pub vectors: usize,
 }
 
 impl From<(Label, Column)> for Part {
     fn from((label, own): (Label, Column)) -> Self {
-        Self { label, own, vectors: 1 }
+        Self { label, own: own.into(), vectors: 1 }
     }
 }
 
@@ -187,8 +187,11 @@ mod tests {
     fn a_shard_masks_from_its_first_bit_to_its_last_and_no_further() {
         let seeds = Seeds::deal().held_by(ServerId::ALL[0]);
         let mask = |shard: usize, sealing: u8| {
-            let parts =
-                [Part { label: Label::new("a", &[&[sealing]]), own: Column::zeros(PLANES, 6), vectors: 2 }];
+            let parts = [Part {
+                label: Label::new("a", &[&[sealing]]),
+                own: Column::zeros(PLANES, 6).into(),
+                vectors: 2,
+            }];
             let masks = prepare(&tasks(&parts, &[vec![6], vec![6]], shard), &parts, &seeds);
             masks.words().iter().fold(0, |all, word| all | word)
         };

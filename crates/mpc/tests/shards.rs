@@ -74,7 +74,7 @@ fn a_checkpoint_is_the_same_however_many_shards_seal_it() {
         let [mut first, ..] = Harness::new(1).run_shards(shards, |me, member| {
             let part = |(label, table): &(Label, Table)| Part {
                 label: *label,
-                own: Column::concat(PLANES, own(table, me, member).iter()),
+                own: Column::concat(PLANES, own(table, me, member).iter()).into(),
                 vectors: 3,
             };
             Ok(member.mark(parts.iter().map(part).collect())?.seal(&seeds.held_by(me))?)

@@ -1,5 +1,7 @@
 //! What a committee evaluates. A runner knows it only as steps, between any two of which it can be saved.
 
+use std::sync::Arc;
+
 use gridlock_circuit::{Backend, Column, Fabric};
 use gridlock_clearing::{Cost, Error, Job, Missed, Output, PartId, Run};
 
@@ -39,7 +41,7 @@ pub trait Circuit {
     /// The pieces of the secret state. One that changes gets a new id.
     fn parts(&self) -> Vec<PartId>;
     /// One of them.
-    fn part(&self, id: &PartId) -> Column;
+    fn part(&self, id: &PartId) -> Arc<Column>;
     /// See [`Run::vectors`]. It matters only with several shards.
     fn vectors(&self, id: &PartId) -> usize;
     /// The result.
@@ -97,8 +99,8 @@ impl Circuit for Run {
         self.parts()
     }
 
-    fn part(&self, id: &PartId) -> Column {
-        self.part(id)
+    fn part(&self, id: &PartId) -> Arc<Column> {
+        self.shared_part(id)
     }
 
     fn vectors(&self, id: &PartId) -> usize {

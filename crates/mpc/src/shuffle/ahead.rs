@@ -24,8 +24,11 @@ pub struct Ahead {
     ways: Ways,
     /// Those of its workers when they left. They cover what these carried before.
     pub transcripts: Vec<Transcripts>,
-    thread: JoinHandle<'static, (Vec<ShuffleWorker>, Result<Vec<SetUp>, Fault>)>,
+    thread: JoinHandle<'static, Returned>,
 }
+
+/// The workers, and the routes that they have set up.
+type Returned = (Vec<ShuffleWorker>, Result<Vec<SetUp>, Fault>);
 
 impl Exchanges {
     /// Says what the next shuffles and one-way routes will be. The tags of each leave with the table of the one before.

@@ -1,5 +1,7 @@
 //! The first shard decides when the circuit steps, is saved and ends, and the others do as it says.
 
+use std::sync::Arc;
+
 use gridlock_circuit::{Abort, Backend, Column, Fabric, ShardLost};
 use gridlock_clearing::{Coins, Cost, Error, Job, Missed, Output, PartId};
 use gridlock_protocol::{decode, encode};
@@ -118,7 +120,7 @@ impl Circuit for Leader {
         self.run.parts()
     }
 
-    fn part(&self, id: &PartId) -> Column {
+    fn part(&self, id: &PartId) -> Arc<Column> {
         self.run.part(id)
     }
 

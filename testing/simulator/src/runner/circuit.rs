@@ -175,8 +175,8 @@ impl Circuit for Mixer {
         part_ids(self.step).into()
     }
 
-    fn part(&self, id: &PartId) -> Column {
-        if id.step == 0 { &self.input } else { &self.statements }.column().clone()
+    fn part(&self, id: &PartId) -> std::sync::Arc<Column> {
+        if id.step == 0 { &self.input } else { &self.statements }.column().clone().into()
     }
 
     fn vectors(&self, _: &PartId) -> usize {

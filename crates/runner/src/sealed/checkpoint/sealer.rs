@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
 };
 
 use gridlock_circuit::Backend;
@@ -15,9 +16,9 @@ use gridlock_sharing::HeldSeeds;
 use super::manifest::{Sealed, label};
 use crate::{circuit::Circuit, shards};
 
-/// The circuit waits for a checkpoint with more fresh bytes than this. Their copy and their blobs take four times as
-/// much memory, and only the join has so many, whose next step may be the peak of the night.
-const MOST_BYTES_IN_THE_BACKGROUND: usize = 256 << 20;
+/// The circuit waits for a checkpoint that takes more memory than this, since its next step may be the peak of the night. That
+/// counts the blobs, and the parts that had to be copied.
+const MOST_BYTES_IN_THE_BACKGROUND: usize = 1 << 30;
 
 /// The circuit's end. Each checkpoint takes a note `N` along, for whoever gets it.
 pub(crate) struct Sealer<N> {
@@ -93,7 +94,10 @@ impl<N: Send> Sealer<N> {
         shards::Order::Mark(fresh.clone()).give(&member.fabric());
         let part =
             |(id, label): &(PartId, _)| Part { label: *label, own: run.part(id), vectors: run.vectors(id) };
-        let mark = member.mark(fresh.iter().map(part).collect())?;
+        let own = Vec::from_iter(fresh.iter().map(part));
+        let copies = own.iter().filter(|part| Arc::strong_count(&part.own) == 1);
+        let copied_bytes: usize = copies.map(|part| size_of_val(part.own.words())).sum();
+        let mark = member.mark(own)?;
         let fresh = (0..).zip(fresh).map(|(part, (id, _))| (id, mark.bits(part), Vec::new())).collect();
         let checkpoint = Sealed {
             // It follows from opened values alone, and each was verified when it was opened.
@@ -106,7 +110,7 @@ impl<N: Send> Sealer<N> {
         self.parts = parts;
         let (bytes, shards) = (fresh_bytes(&checkpoint), member.fabric().shards());
         self.last_bytes = bytes / shards;
-        let is_large = bytes > MOST_BYTES_IN_THE_BACKGROUND * shards.div_ceil(2);
+        let is_large = bytes + copied_bytes > MOST_BYTES_IN_THE_BACKGROUND;
         let order = Order { mark, checkpoint, phase: run.phase(), note };
         self.orders.send(order).map_err(|_| Fault::CheckAbandoned)?;
         self.reports_due = 2;
