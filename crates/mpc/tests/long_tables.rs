@@ -122,13 +122,13 @@ fn errors_in_the_output_do_not_cancel_and_the_last_row_counts() {
 #[ignore = "takes a minute of CPU and 8 GB"]
 fn the_same_error_in_both_halves_of_the_probe_is_caught() {
     const ROWS: usize = (1 << 23) + 2 * BLOCK_ROWS;
-    const MESSAGES_A_PASS: usize = ROWS / (2 * BLOCK_ROWS);
+    const MESSAGES_A_PASS: usize = ROWS.div_ceil(8 * BLOCK_ROWS);
     let sent = Mutex::new(0);
     assert!(fails_the_check(&shuffle_zeros(ROWS, 1, false, move |message| {
-        // Tags return by other links, so the first eight passes on this one are the probe's.
+        // Tags return by other links, so the first 32 passes on this one are the probe's.
         if is_on(message, Topic::ExchangeReturn, (3, 0)) {
             let mut sent = sent.lock().unwrap();
-            message.payload[0] ^= u8::from([0, 4 * MESSAGES_A_PASS].contains(&*sent));
+            message.payload[0] ^= u8::from([0, 16 * MESSAGES_A_PASS].contains(&*sent));
             *sent += 1;
         }
     })));
