@@ -15,6 +15,7 @@ Where sweeps fail, *splitting* keeps only the flow's circles. That is valid for 
 | A table that never shrinks, and so cannot overflow | About 1e12 gates at full size |
 
 **Today** it stands. The splitting's result almost never counts, and it was a fifth of a full-size night. We looked for a design at a third of that cost and found none; [light rounds](light-rounds.md) took off 15%.
+The last cycle now follows it, and [puts back its small drops](the-refill.md).
 Its table is proved long enough only up to 2,048 rows. See [the settlement](../../docs/balancing.md).
 
 ## The trials
@@ -25,5 +26,6 @@ Its table is proved long enough only up to 2,048 rows. See [the settlement](../.
 - [Mirrored lines, and a table that colluders cannot steer](mirrored-lines.md)
 - [Cheaper insurance, and one sort](cheaper-insurance.md)
 - [Light rounds of splitting](light-rounds.md)
+- [The refill](the-refill.md)
 
 Code and data: [`cheaper-insurance/`](cheaper-insurance/), [`light-rounds/`](light-rounds/).

@@ -2,8 +2,8 @@
 //!
 //! A component whose solve ends below the floor takes that instead. Colluders who trade with honest firms could force
 //! this: if they owe each other giant sums both ways, the solver's least error on those outweighs all honest circles. So
-//! where the lead over the floor is in doubt before the last cycle of sweeps, the large pairs are netted for certain, and
-//! that cycle works on the rest. `journal/guarantees/the-floor.md` has the alternatives.
+//! where the lead over the floor is in doubt before the cycle of sweeps that precedes the splitting, the large pairs are netted
+//! for certain, and the balancing goes on with the rest. `journal/guarantees/the-floor.md` has the alternatives.
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine};

@@ -4,9 +4,6 @@ use super::splitting::rows_by_round;
 use crate::schedule::Census;
 use crate::tree::Mend;
 
-/// A larger mesh can still be out of balance after two cycles, so it gets a third of so many sweeps.
-const MOST_FIRMS_IN_TWO_CYCLES: usize = 1 << 16;
-const THIRD_CYCLE: usize = 4;
 /// Mends draw their coins by number, and the descent has those below this.
 const FIRST_MEND: usize = 1 << 16;
 
@@ -27,6 +24,8 @@ pub struct BalanceSchedule {
     pub wait: usize,
     /// The rounds of splitting.
     pub split_rounds: usize,
+    /// The sweeps of the cycle that follows them. Without any, nothing is put back of what the splitting drops.
+    pub refill_sweeps: usize,
 }
 
 /// One move of the imbalance along one forest.
@@ -45,17 +44,22 @@ pub struct Sweep {
 impl BalanceSchedule {
     /// The schedule for a night of this size.
     pub fn for_census(Census { firms, .. }: Census) -> Self {
-        let [first_cycle, cycle, passes, last_passes, wait, spare_rounds] = match firms {
-            0..=16 => [1, 1, 8, 8, 1, 2],
-            17..=128 => [3, 2, 14, 14, 1, 2],
-            129..=4096 => [5, 6, 20, 20, 2, 3],
-            _ => [5, 6, 28, 56, 3, 3],
+        let [first_cycle, cycle, passes, last_passes, wait, spare_rounds, refill_sweeps] = match firms {
+            0..=16 => [1, 1, 8, 8, 1, 2, 0],
+            17..=128 => [3, 2, 14, 14, 1, 2, 0],
+            129..=4096 => [4, 3, 20, 20, 2, 3, 4],
+            _ => [4, 4, 28, 56, 3, 3, 4],
         };
         // Each round but the last takes out at least one firm, and the last nets what joins two.
         let firms = firms.max(2);
         let split_rounds = (2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
-        let sweeps = first_cycle + cycle + if firms > MOST_FIRMS_IN_TWO_CYCLES { THIRD_CYCLE } else { 0 };
-        Self { sweeps, first_cycle, cycle, passes, last_passes, wait, split_rounds }
+        let sweeps = first_cycle + cycle;
+        Self { sweeps, first_cycle, cycle, passes, last_passes, wait, split_rounds, refill_sweeps }
+    }
+
+    /// The sweeps before the splitting and after it.
+    pub fn all_sweeps(&self) -> usize {
+        self.sweeps + self.refill_sweeps
     }
 
     /// The rows of the table in each round of splitting.
@@ -63,7 +67,7 @@ impl BalanceSchedule {
         rows_by_round(firms, accounts, self.split_rounds)
     }
 
-    /// How many sweeps come before the last whole cycle.
+    /// How many sweeps come before the last whole cycle that precedes the splitting.
     pub fn last_cycle(&self) -> usize {
         let later_cycles = self.sweeps.saturating_sub(self.first_cycle) / self.cycle;
         self.first_cycle + later_cycles.saturating_sub(1) * self.cycle
@@ -74,11 +78,14 @@ impl BalanceSchedule {
         Mend { rounds: 2, weak: 2, margin: 3, is_first: false, number: FIRST_MEND + number }
     }
 
-    /// The sweep of this number, which may be beyond the schedule's.
+    /// The sweep of this number. Those after the splitting go on counting.
     pub fn sweep(&self, number: usize) -> Sweep {
-        let later = number.checked_sub(self.first_cycle).map(|later| later % self.cycle);
+        let (later, cycle) = match number.checked_sub(self.sweeps) {
+            Some(later) => (Some(later), self.refill_sweeps),
+            None => (number.checked_sub(self.first_cycle).map(|later| later % self.cycle), self.cycle),
+        };
         let passes =
-            if later.is_some_and(|later| later + 2 >= self.cycle) { self.last_passes } else { self.passes };
+            if later.is_some_and(|later| later + 2 >= cycle) { self.last_passes } else { self.passes };
         Sweep { mends: later == Some(0), passes, wait: self.wait, heeds_prices: later.is_none() }
     }
 }

@@ -12,7 +12,7 @@ const PASSES_A_ROUND: usize = 100;
 /// What the balancing does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BalanceStage {
-    /// Begins whatever follows so many sweeps: the next, a mend, or the splitting.
+    /// Begins whatever follows so many sweeps: the next, a mend, or the ranks of the splitting.
     Between {
         /// How many are done.
         sweep: usize,
@@ -44,12 +44,14 @@ pub enum BalanceStage {
         /// How many came before.
         sweep: usize,
     },
-    /// Ranks the firms for the splitting.
-    Rank,
-    /// Fills its table.
+    /// Fills the splitting's table.
     Fill,
     /// Takes the circles out of the flow.
     Split(SplitStage),
+    /// Puts back what that has dropped in small amounts, for a last cycle.
+    Refill,
+    /// Takes the splitting's result wherever the sweeps have failed.
+    Choose,
 }
 
 impl BalanceStage {
@@ -63,21 +65,23 @@ impl BalanceStage {
 
     /// A rough share of the work that is done.
     pub fn progress(self, schedule: &BalanceSchedule) -> f64 {
-        let before =
-            |sweep: usize| (0..sweep).map(|it| schedule.sweep(it).passes + PASSES_A_PUSH).sum::<usize>();
-        let swept = before(schedule.sweeps) as f64;
-        let splitting = (PASSES_A_ROUND * schedule.split_rounds) as f64;
-        let done = match self {
-            Self::Between { sweep }
-            | Self::Mend { sweep, .. }
+        let (sweeps, rounds) = (schedule.sweeps, schedule.split_rounds);
+        let (swept, split) = match self {
+            Self::Between { sweep } => (sweep, f64::from(sweep > sweeps)),
+            Self::Mend { sweep, .. }
             | Self::Settle { sweep }
-            | Self::Flood { sweep } => swept.min(before(sweep) as f64),
-            Self::Tour { sweep } | Self::Push { sweep } => {
-                swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64)
-            }
-            Self::Rank | Self::Fill => swept,
-            Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rounds),
+            | Self::Flood { sweep }
+            | Self::Tour { sweep }
+            | Self::Push { sweep } => (sweep, f64::from(sweep >= sweeps.max(1))),
+            Self::Fill => (sweeps, 0.0),
+            Self::Split(stage) => (sweeps, stage.progress(rounds)),
+            Self::Refill => (sweeps, 1.0),
+            Self::Choose => (schedule.all_sweeps(), 1.0),
         };
-        done / (swept + splitting)
+        let work = |swept: usize, split: f64| {
+            let passes = (0..swept).map(|it| schedule.sweep(it).passes + PASSES_A_PUSH).sum::<usize>();
+            passes as f64 + split * (PASSES_A_ROUND * rounds) as f64
+        };
+        work(swept, split) / (work(schedule.all_sweeps(), 1.0) + PASSES_A_PUSH as f64)
     }
 }

@@ -3,6 +3,7 @@
 mod components;
 mod costs;
 pub mod model;
+mod refill;
 
 use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Clear, Coins, Column, Int, Opener, SecretState};

@@ -89,7 +89,7 @@ fn swept(
     let mut model = Model::new(case.firms, &case.debts, &of_debts(network, &rough.flow), &prices);
     let mut random = fastrand::Rng::with_seed(coins);
     model.settle(&parents(network, &rough.tree));
-    for number in 0..schedule.sweeps {
+    for number in 0..schedule.all_sweeps() {
         let sweep = schedule.sweep(number);
         if sweep.mends {
             let weight = |(&flow, &capacity): (&i64, &i64)| {
