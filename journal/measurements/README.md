@@ -21,6 +21,7 @@ Each page's figures are those of the commit that it measured. [Performance](../.
 - [Where a full-size night's time goes](where-the-time-goes.md)
 - [Nights on the final circuit](nights-on-the-final-circuit.md)
 - [The forecast against real nights](the-forecast-against-real-nights.md)
+- [A full-size night and a month end of 0.3.0](a-night-of-0.3.0.md)
 
 ## The engine
 
@@ -36,4 +37,4 @@ Each page's figures are those of the commit that it measured. [Performance](../.
 - [How much the solver of `f74d5809` cleared](quality-before-the-interior-point-solver.md)
 - [The time that a first build takes](build-time.md)
 
-Code and data: [`a-stack-of-freed-blocks.patch`](a-stack-of-freed-blocks.patch), [`blending-by-gfni.patch`](blending-by-gfni.patch), [`columns-in-place.patch`](columns-in-place.patch), [`moves-by-avx512.patch`](moves-by-avx512.patch), [`nights-of-d13684a.svg`](nights-of-d13684a.svg), [`where-the-time-goes/`](where-the-time-goes/).
+Code and data: [`a-night-of-0.3.0/`](a-night-of-0.3.0/), [`a-stack-of-freed-blocks.patch`](a-stack-of-freed-blocks.patch), [`blending-by-gfni.patch`](blending-by-gfni.patch), [`columns-in-place.patch`](columns-in-place.patch), [`moves-by-avx512.patch`](moves-by-avx512.patch), [`nights-of-d13684a.svg`](nights-of-d13684a.svg), [`where-the-time-goes/`](where-the-time-goes/).

@@ -25,5 +25,6 @@ With a shorter descent and shorter passes, the pilot took [13 minutes](../measur
 - [Flights: bytes and trips that overlap](flights.md)
 - [A slow member hears no gates](sparing-a-slow-member.md)
 - [Directories, and tours with one opening](directories.md)
+- [A shorter full-size night](a-shorter-full-size-night.md)
 
-Code and data: [`directories/`](directories/), [`flights/`](flights/), [`near-members-ripple.patch`](near-members-ripple.patch), [`told-gates-trials.patch`](told-gates-trials.patch).
+Code and data: [`a-shorter-full-size-night/`](a-shorter-full-size-night/), [`directories/`](directories/), [`flights/`](flights/), [`near-members-ripple.patch`](near-members-ripple.patch), [`told-gates-trials.patch`](told-gates-trials.patch).
