@@ -31,5 +31,6 @@ The worst plan that a search found added 24% to a later night in the model, and 
 - [Only the honest five know the pace](no-pace-without-the-honest-five.md)
 - [Committees follow each other by lot](committees-by-lot.md)
 - [A narrow circuit goes before the saving of books](a-narrow-circuit-goes-first.md)
+- [A starved member gives way](a-starved-member-gives-way.md)
 
 Code and data: [`no-pace-without-the-honest-five.patch`](no-pace-without-the-honest-five.patch).

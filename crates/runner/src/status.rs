@@ -190,7 +190,9 @@ fn list(setbacks: &Setbacks, status: &mut RunStatus) {
     let swapped_out =
         |server| format!("server {server} kept pausing, as three others saw, and was swapped out");
     status.strikes.extend(setbacks.pausers.iter().map(swapped_out));
-    let replaced = |committee| format!("servers {committee} fell behind the timetable, and were replaced");
+    let replaced = |committee| {
+        format!("servers {committee} fell behind the timetable or had a slow member, and were replaced")
+    };
     status.strikes.extend(setbacks.slow_committees.iter().map(replaced));
     status.segments_redone = setbacks.intervals_redone.into();
 }

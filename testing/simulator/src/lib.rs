@@ -33,6 +33,7 @@ mod runner;
 mod rush;
 mod scenarios;
 mod slow_links;
+mod starved_hosts;
 mod voting;
 mod workers;
 mod world;

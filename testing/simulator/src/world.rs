@@ -1,9 +1,9 @@
 //! Seven servers, their disks and the network between them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
@@ -52,6 +52,8 @@ pub struct World {
     pub checker: Checker,
     pub network_faults: Mutex<NetworkFaults>,
     pub run_ports_are_far_apart: bool,
+    /// Since when these have lost a quarter of their processors to their hosts.
+    pub starved_since: Mutex<BTreeMap<ServerId, SystemTime>>,
     /// Between checkpoints, unless the runner chooses.
     pub interval: Option<Duration>,
     /// There are none unless a trial adds them.
@@ -78,7 +80,7 @@ pub struct NetworkFaults {
     /// Every way takes about 10 ms, in place of 10 to 40.
     pub is_one_region: bool,
     /// As the distance, but on run ports, for whatever these send or receive.
-    pub far_ms: std::collections::BTreeMap<ServerId, u64>,
+    pub far_ms: BTreeMap<ServerId, u64>,
     /// What each stream between two operators' run ports carries.
     pub run_bytes_a_second: Option<u32>,
     /// How long each piece of a run's file takes to trickle in. It stands for a thin link that several share.
@@ -197,6 +199,7 @@ impl World {
             checker,
             network_faults,
             run_ports_are_far_apart,
+            starved_since: Mutex::default(),
             interval,
             workers: Workers::default(),
             machines,

@@ -41,6 +41,12 @@ impl RoundTrips {
         self.slowest_us(committee).saturating_sub(equal_us.max(NEAR_US))
     }
 
+    /// Whether its slowest link is no longer than that of `other`, but for a quarter and what a busy machine can add.
+    pub fn is_about_as_near(&self, committee: Servers, other: Servers) -> bool {
+        let other_us = self.slowest_us(other);
+        self.slowest_us(committee) <= other_us.saturating_add(other_us / 4 + NEAR_US)
+    }
+
     /// A link that neither end has reported counts as quick, so that a selection waits for those two.
     pub fn slowest_us(&self, committee: Servers) -> u32 {
         let reports = self.reports.iter().filter(|(from, _)| committee.contains(**from));

@@ -15,7 +15,7 @@ pub struct Timing {
     pub night_s: u32,
     /// Whether no earlier night stands behind those two.
     pub is_a_guess: bool,
-    /// The member's processor time in it, even beyond what the circuit could need.
+    /// The member's processor time in it, even beyond what the circuit could need. See also [`Self::of_a_bottleneck`].
     pub busy_ms: u32,
     /// What was done in it.
     pub work: Work,
@@ -26,6 +26,12 @@ pub struct Timing {
 }
 
 impl Timing {
+    /// The same from a member that asks to be replaced at this checkpoint. However long it has been idle before, the log
+    /// then takes it for a bottleneck.
+    pub fn of_a_bottleneck(self) -> Self {
+        Self { busy_ms: u32::MAX, ..self }
+    }
+
     /// The middle of what the five members say, which lies between two honest reports.
     pub(super) fn median(reports: &[Self]) -> Self {
         let work = |of: fn(&Self) -> Work| Work {

@@ -24,14 +24,21 @@ use crate::{
     context::Context,
     links::{Heartbeats, Links, Meter, Plan},
     measure::{
+        crowding::cores,
         memory::is_at_the_limit,
         watchdog::{LONGEST_TICK, TICK, Terms, Watchdog, time_to_connect},
     },
     sealed::{checkpoint::SealedPart, input::Books},
 };
 
-/// Returns when the log has ended the attempt, and says how long that went on after the last work that it saved.
-/// `sealed` are the parts of the checkpoint it starts from.
+/// How an attempt has ended for one member.
+pub(crate) struct Ending {
+    /// How long it went on after the last work that it saved.
+    pub unsaved: Duration,
+    pub has_given_way: bool,
+}
+
+/// Returns when the log has ended the attempt. `sealed` are the parts of the checkpoint it starts from.
 pub(crate) fn serve(
     cx: &Context,
     active: &ActiveRun,
@@ -40,7 +47,7 @@ pub(crate) fn serve(
     books: &Books,
     start: Start,
     sealed: Vec<SealedPart>,
-) -> Duration {
+) -> Ending {
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, committee = ?attempt.members(), "selected");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
     let estimate = books.roster.job.estimate().into();
@@ -57,6 +64,7 @@ pub(crate) fn serve(
         watchdog: Mutex::new(Watchdog::new(cx.me)),
         timetable: cx.host.state().unwrap_or_default().timetable(estimate),
         progress_ppm: active.checkpoint.filter(|_| is_resumed).map_or(0, |last| last.progress_ppm).into(),
+        gives_way: false.into(),
     };
     // The allowance may shrink while we wait.
     let has_time_to_connect = |(now, attempt): (ActiveRun, Attempt)| {
@@ -78,7 +86,7 @@ pub(crate) fn serve(
             Err(failure) => {
                 let lost = clock::since(context.selected_at).min(plan.timeout);
                 complain(cx, active, failure.complaint);
-                return lost;
+                return Ending { unsaved: lost, has_given_way: false };
             }
         };
     tracing::info!(took = ?clock::since(context.selected_at), "connected");
@@ -93,7 +101,8 @@ pub(crate) fn serve(
         context.halt_unless(|| compute::compute(&context, control, lanes, start, already_sealed, work));
     });
     let saved = cx.host.state().and_then(|state| Some(context.saved(state.active()?)));
-    context.watchdog.lock().unsaved(saved.unwrap_or(usize::MAX))
+    let unsaved = context.watchdog.lock().unsaved(saved.unwrap_or(usize::MAX));
+    Ending { unsaved, has_given_way: context.gives_way.into_inner() }
 }
 
 impl MemberContext<'_> {
@@ -138,7 +147,7 @@ impl MemberContext<'_> {
     }
 
     fn heed_the_watchdog(&self, heartbeats: &mut Heartbeats) -> Result<(), Complaint> {
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let cores = cores();
         let mut last = clock::now();
         let middleware = &self.cx.middleware;
         let used_of_each =

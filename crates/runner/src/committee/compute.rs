@@ -29,7 +29,8 @@ use crate::{
     links::{TlsChannel, TlsTransport},
     measure::{
         intervals::{self, Interval},
-        sparing::Sparing,
+        sparing::{Opinion, Sparing},
+        starvation::Starvation,
     },
     sealed::{
         checkpoint::{self, Sealer},
@@ -136,6 +137,7 @@ impl<'a> Evaluator<'a> {
         let mut interval = Interval::first(context.selected_at);
         let mut allowance = Allowance::default();
         let mut sparing = Sparing::default();
+        let mut starvation = Starvation::new(clock::now(), cx.lost_time());
         let is_large = context.books.roster.job.slots() > MANY_SLOTS;
         while !run.is_done() {
             let is_iterating = run.is_iterating();
@@ -150,12 +152,26 @@ impl<'a> Evaluator<'a> {
             if clock::since(interval.began) >= intervals::LEAST_LENGTH {
                 sealer.wait_until_sealed();
             }
-            let is_in_favour = sealer.is_idle()
+            let is_checkpoint_due = sealer.is_idle()
                 && self.is_log_up_to_date()
                 && interval.has_lasted(context, sealer.last_bytes());
-            if !run.is_done() && sparing.vote(&mut self.control, &mut self.member, is_in_favour)? {
-                let timing = interval.end(context);
+            let own = Opinion {
+                is_checkpoint_due,
+                lost_percent: starvation.measure(clock::now(), || cx.lost_time()),
+            };
+            let middle = if run.is_done() {
+                Opinion::default()
+            } else {
+                sparing.vote(&mut self.control, &mut self.member, own)?
+            };
+            starvation.compare(middle.lost_percent);
+            if middle.is_checkpoint_due {
+                let mut timing = interval.end(context);
                 context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
+                if starvation.should_give_way(context) {
+                    context.gives_way.store(true, Ordering::Relaxed);
+                    timing = timing.of_a_bottleneck();
+                }
                 tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");
                 self.sealings += 1;
                 sealer.begin(&mut self.member, run, timing).map_err(|fault| complaint_of(&fault))?;

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Instant,
 };
@@ -33,6 +33,8 @@ pub(crate) struct MemberContext<'a> {
     pub timetable: Timetable,
     /// How far the run had come when the interval in progress began.
     pub progress_ppm: AtomicU32,
+    /// Whether this member has asked to be replaced, for lack of processors.
+    pub gives_way: AtomicBool,
 }
 
 impl MemberContext<'_> {

@@ -17,7 +17,7 @@ use gridlock_protocol::{Charter, Digest, SecretKey};
 use crate::{
     committee::party::committee_of,
     links::{Links, Meter, Plan, Port, TlsChannel, TlsNetwork, strands_for},
-    measure::sparing::Sparing,
+    measure::sparing::{Opinion, Sparing},
 };
 use gridlock_rules::run::{Complaint, Servers};
 use gridlock_sharing::ServerId;
@@ -42,7 +42,7 @@ impl Control {
 
     /// Votes as members do between two steps of a run, and says who is spared.
     pub fn spare_the_slow(&mut self, member: &mut Member) -> Result<Servers, Complaint> {
-        self.sparing.vote(&mut self.channel, member, false).map(|_| self.sparing.spared())
+        self.sparing.vote(&mut self.channel, member, Opinion::default()).map(|_| self.sparing.spared())
     }
 }
 

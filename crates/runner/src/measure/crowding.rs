@@ -66,6 +66,11 @@ impl Crowding {
     }
 }
 
+/// How many processors this process may use.
+pub(crate) fn cores() -> u32 {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32)
+}
+
 /// The time that programs have run on the processors which this process may use, and how many those are.
 fn use_of_our_processors(stat: &str, status: &str) -> (Duration, u32) {
     let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap_or_default();

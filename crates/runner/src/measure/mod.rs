@@ -8,4 +8,5 @@ pub(crate) mod link_probe;
 pub(crate) mod memory;
 pub(crate) mod silences;
 pub(crate) mod sparing;
+pub(crate) mod starvation;
 pub(crate) mod watchdog;

@@ -20,26 +20,33 @@ const SLOW_DOWN_TO: f64 = 2.2;
 /// Quicker peers than this count as no quicker. Sparing adds layers, which so short a delay does not pay for.
 const QUICKEST: Duration = Duration::from_micros(2500);
 
+/// What rides on the vote after each step, and thereby needs no trips of its own.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Opinion {
+    pub is_checkpoint_due: bool,
+    /// See [`Starvation`](super::starvation::Starvation).
+    pub lost_percent: u8,
+}
+
 /// Those whom a committee has agreed to spare.
 #[derive(Default)]
 pub(crate) struct Sparing(Servers);
 
 impl Sparing {
-    /// The vote between two steps. Spares those whom three members find slow, and says whether three are `in_favour` of
-    /// something else, which thereby needs no trips of its own.
+    /// The vote between two steps. Spares those whom three members find slow, and gives the middle of the five opinions.
     pub fn vote(
         &mut self,
         control: &mut TlsChannel,
         member: &mut Member,
-        in_favour: bool,
-    ) -> Result<bool, Complaint> {
+        own: Opinion,
+    ) -> Result<Opinion, Complaint> {
         let round_trips = if member.can_spare() { control.round_trips() } else { Vec::new() };
         let slow = self.slow_among(&round_trips);
-        let is_carried = self.vote_on(slow, control, member, in_favour)?;
+        let middle = self.vote_on(slow, control, member, own)?;
         if !round_trips.is_empty() {
             tracing::debug!(?round_trips, spared = ?self.0, "voted on slow members");
         }
-        Ok(is_carried)
+        Ok(middle)
     }
 
     /// The same for a member that finds these `slow`.
@@ -48,17 +55,18 @@ impl Sparing {
         slow: Servers,
         control: &mut TlsChannel,
         member: &mut Member,
-        in_favour: bool,
-    ) -> Result<bool, Complaint> {
-        let votes: [u8; ServerId::COUNT + 1] =
-            std::array::from_fn(|at| ServerId::ALL.get(at).map_or(in_favour, |&it| slow.contains(it)).into());
-        let [verdicts @ .., is_carried] = agree_on_the_medians(control, votes)?;
+        own: Opinion,
+    ) -> Result<Opinion, Complaint> {
+        let mut votes = [0; ServerId::COUNT + 2];
+        slow.iter().for_each(|it| votes[it.index()] = 1);
+        votes[ServerId::COUNT..].copy_from_slice(&[own.is_checkpoint_due.into(), own.lost_percent]);
+        let [verdicts @ .., is_due, lost_percent] = agree_on_the_medians(control, votes)?;
         let spared: Servers = ServerId::ALL.into_iter().filter(|it| verdicts[it.index()] != 0).collect();
         if std::mem::replace(&mut self.0, spared) != spared {
             Order::Spare(spared).give(&member.fabric());
             member.spare(&Vec::from(spared)).map_err(|fault| complaint_of(&fault))?;
         }
-        Ok(is_carried != 0)
+        Ok(Opinion { is_checkpoint_due: is_due != 0, lost_percent })
     }
 
     pub fn spared(&self) -> Servers {

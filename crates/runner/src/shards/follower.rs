@@ -165,7 +165,10 @@ mod tests {
 
     use super::*;
     use crate::{
-        committee::standalone, links::tests::ports, measure::sparing::Sparing, sealed::checkpoint::Sealer,
+        committee::standalone,
+        links::tests::ports,
+        measure::sparing::{Opinion, Sparing},
+        sealed::checkpoint::Sealer,
         shards::Leader,
     };
 
@@ -220,7 +223,8 @@ mod tests {
                         break;
                     }
                     let own = slow.without(me);
-                    if sparing.vote_on(own, &mut links.control, member, step % 3 == 0).unwrap() {
+                    let opinion = Opinion { is_checkpoint_due: step % 3 == 0, lost_percent: 0 };
+                    if sparing.vote_on(own, &mut links.control, member, opinion).unwrap().is_checkpoint_due {
                         sealer.begin(member, &*run, ()).unwrap();
                     }
                     assert_eq!(sparing.spared(), slow);

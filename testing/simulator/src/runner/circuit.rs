@@ -14,6 +14,8 @@ use gridlock_runner::{Circuit, Start};
 use crate::os;
 
 const LAYERS_A_STEP: u64 = 100;
+/// A night of so many slots lasts minutes: it has many steps, and each has two layers and shuffles.
+pub const SLOTS_OF_A_LONG_NIGHT: usize = 1024;
 
 pub struct Mixer {
     fabric: Fabric,
@@ -62,9 +64,13 @@ impl Mixer {
         })
     }
 
-    /// From one to four, by the run's coins.
+    fn is_long(&self) -> bool {
+        self.job.slots() >= SLOTS_OF_A_LONG_NIGHT
+    }
+
+    /// Otherwise from one to four, by the run's coins.
     fn steps(&self) -> u32 {
-        1 + u32::from(self.job.coins.seed[0] % 4)
+        if self.is_long() { 200 } else { 1 + u32::from(self.job.coins.seed[0] % 4) }
     }
 
     fn mix(&mut self, backend: &mut dyn Backend) -> Result<(), Abort> {
@@ -74,8 +80,9 @@ impl Mixer {
             (0..old_books.planes()).for_each(|it| self.add(old_books.plane(it), statements.plane_mut(it)));
         }
         self.statements = Rows::deal(&self.fabric, statements, 1)?;
-        if (u32::from(self.job.coins.seed[1]) + self.step).is_multiple_of(3) && statement_words(&self.job) > 0
-        {
+        let has_gates = (u32::from(self.job.coins.seed[1]) + self.step).is_multiple_of(3)
+            && statement_words(&self.job) > 0;
+        for _ in 0..if self.is_long() { 2 } else { has_gates.into() } {
             self.multiply_and_shuffle(&mut Opener::new(backend)?)?;
         }
         self.step += 1;
@@ -143,7 +150,9 @@ impl Circuit for Mixer {
 
     fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         // Shards take longer, so that a worker can be lost between a checkpoint and the end.
-        thread::sleep(os::millis(10..if self.fabric.shards() == 1 { 300 } else { 1_000 }));
+        if !self.is_long() {
+            thread::sleep(os::millis(10..if self.fabric.shards() == 1 { 300 } else { 1_000 }));
+        }
         Ok(self.mix(backend)?)
     }
 

@@ -164,7 +164,11 @@ impl Middleware for Process {
     }
 
     fn stolen_time(&self) -> Duration {
-        Duration::ZERO
+        self.world
+            .starved_since
+            .lock()
+            .get(&self.me)
+            .map_or(Duration::ZERO, |&since| self.world.rng.0.since(since) / 4)
     }
 
     fn time_in_queues(&self) -> Duration {
