@@ -9,6 +9,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Two stalls of about ten seconds](two-stalls.md)
 - [Paid bills that came back](paid-bills-that-came-back.md)
 - [What a book forgets](what-a-book-forgets.md)
+- [Four false words about runs](false-words-about-runs.md)
 - [Due dates under unlisted headers, and instalments that look like sums](unlisted-due-dates-and-instalments.md)
 
 ## Backups and restores

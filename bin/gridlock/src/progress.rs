@@ -35,6 +35,11 @@ impl Progress {
     pub fn describe(&self, detail: &str) {
         self.0.set_message(detail.to_owned());
     }
+
+    /// Writes a line to stderr that stays.
+    pub fn warn(&self, line: &str) {
+        self.0.suspend(|| eprintln!("{line}"));
+    }
 }
 
 /// Shows a run until it is published, and passes its progress on.
@@ -48,10 +53,9 @@ pub async fn follow_run(client: &Client, run: RunId, mut on_progress: impl FnMut
         if !doing.starts_with(Watch::PAUSED) {
             warn_at = Some(Instant::now() + LONG_PAUSE);
         } else if warn_at.take_if(|at| *at < Instant::now()).is_some() {
-            let warn = || {
-                eprintln!("Run {run} is {doing}. It goes on when five are back: see `gridlock server run`.")
-            };
-            progress.0.suspend(warn);
+            progress.warn(&format!(
+                "Run {run} is {doing}. It goes on when five are back: see `gridlock server run`."
+            ));
         }
     };
     Watch::start(client).until_published(run, report).await

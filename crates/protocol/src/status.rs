@@ -175,7 +175,7 @@ pub struct RunStatus {
     pub phase: String,
     /// From 0 to 1.
     pub progress: f64,
-    /// When this server saw it begin: at its close, unless an earlier run was still in progress.
+    /// When this server saw it begin: at its close, unless an earlier run was still in progress. If it has started since, the cutoff.
     pub closed_at: Option<Timestamp>,
     /// When this server saw it published.
     pub published_at: Option<Timestamp>,

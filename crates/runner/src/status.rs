@@ -1,6 +1,7 @@
 //! What operators see of a run. All of it is public: the log's view, and this server's counters.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use gridlock_platform::clock;
@@ -17,6 +18,8 @@ const LONG_WRITE: Duration = Duration::from_secs(15);
 #[derive(Default)]
 pub(crate) struct Report {
     local: Mutex<Option<Local>>,
+    /// Whether it has seen the runs at all since it started.
+    has_looked: AtomicBool,
     /// When it began to store a checkpoint or a result. A stuck disk outlasts the run.
     writing_since: Mutex<Option<Instant>>,
 }
@@ -25,7 +28,8 @@ pub(crate) struct Report {
 #[derive(Clone)]
 struct Local {
     run: RunId,
-    closed_at: Timestamp,
+    /// Unless it was already in progress when this server started.
+    closed_at: Option<Timestamp>,
     published_at: Option<Timestamp>,
     bytes_sent_before: u64,
     /// The last step that it computed.
@@ -62,6 +66,7 @@ impl Report {
     /// Notes when a run begins and ends.
     pub fn follow(&self, state: &RunState, bytes_sent: u64) {
         let mut local = self.local.lock();
+        let has_looked = self.has_looked.swap(true, Ordering::Relaxed);
         let Some(ActiveRun { run, .. }) = state.active() else {
             if let Some(local) = local.as_mut().filter(|local| local.published_at.is_none())
                 && let Some(published) = state.published().get(&local.run)
@@ -79,7 +84,7 @@ impl Report {
         local.take_if(|local| local.run < *run);
         local.get_or_insert_with(|| Local {
             run: *run,
-            closed_at: now(),
+            closed_at: has_looked.then(now),
             published_at: None,
             bytes_sent_before: bytes_sent,
             step: None,
@@ -145,7 +150,7 @@ impl Report {
         [status.suspects, status.slow_suspects] =
             [of_lying, of_delaying].map(|pairs| pairs.into_iter().map(Vec::from).collect());
         if let Some(local) = local {
-            (status.closed_at, status.published_at) = (Some(local.closed_at), local.published_at);
+            (status.closed_at, status.published_at) = (local.closed_at, local.published_at);
             status.bytes_sent = bytes_sent - local.bytes_sent_before;
         }
         Some(status)
@@ -156,7 +161,7 @@ fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
     status.progress = active.checkpoint.map_or(0.0, |checkpoint| f64::from(checkpoint.progress_ppm) / 1e6);
     status.phase = match &active.stage {
         RunStage::Selecting(call) if call.ready.len() < MEMBERS => {
-            format!("waiting: it takes five servers, and those ready are {}", call.present())
+            format!("waiting: it takes five servers, and servers {} are not ready", call.present().others())
         }
         RunStage::Selecting(call) if !active.has_untried_among(call.present()) => {
             format!("waiting for more servers: every committee among {} has failed", call.present())
@@ -195,4 +200,33 @@ fn list(setbacks: &Setbacks, status: &mut RunStatus) {
     };
     status.strikes.extend(setbacks.slow_committees.iter().map(replaced));
     status.segments_redone = setbacks.intervals_redone.into();
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_rules::run::Vote;
+    use gridlock_sharing::ServerId;
+
+    use super::*;
+    use crate::testing;
+
+    #[test]
+    fn a_server_that_starts_in_a_run_does_not_say_that_it_began_then() {
+        let (mut state, [witness, latecomer]) = (RunState::default(), [(); 2].map(|()| Report::default()));
+        witness.follow(&state, 0);
+        state.begin(RunId::FIRST);
+        let knows = |report: Report| report.status(&state, 0).unwrap().closed_at.is_some();
+        assert_eq!([witness, latecomer].map(knows), [true, false]);
+    }
+
+    #[test]
+    fn a_run_that_waits_names_those_who_are_not_ready() {
+        let (mut state, charter) =
+            (RunState::default(), testing::charter(ServerId::ALL.map(|it| format!("nowhere:{it}"))));
+        state.begin(RunId::FIRST);
+        let ready = state.active().unwrap().entry(Vote::ready([0; 32]));
+        state.apply(&charter, ServerId::ALL[4], &ready);
+        let phase = Report::default().status(&state, 0).unwrap().phase;
+        assert_eq!(phase, "waiting: it takes five servers, and servers 1, 2, 3, 4, 6, 7 are not ready");
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use gridlock_book::{Book, BookError};
 use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_backup_bytes};
 use gridlock_protocol::{
-    Charter, FirmId, Invalid, Limits, Member, Publication, Refusal, RunId, Saved, SecretKey,
+    BookHeader, Charter, FirmId, Invalid, Limits, Member, Publication, Refusal, RunId, Saved, SecretKey,
 };
 use gridlock_rules::state::counted_slots;
 use rayon::prelude::*;
@@ -35,7 +35,8 @@ pub struct SimulatedFirms<'a> {
 /// What a firm's own client would work out from its files.
 #[derive(Clone, Copy, Debug)]
 pub struct BookVersion {
-    /// Higher than that of the firms' earlier books.
+    /// Higher than that of the firms' earlier books. If it is more than a book may jump, as a run's number is after a
+    /// restore, each firm asks the servers for its own.
     pub sequence: u64,
     /// The last run whose setoffs the economy's amounts show.
     pub accounts_for: Option<RunId>,
@@ -141,7 +142,10 @@ impl<'a> SimulatedFirms<'a> {
         client: &Client,
         on_outcome: impl FnMut(FirmOutcome<Saved>),
     ) -> Result<(), BookError> {
-        let send = |client: Client, actor: Actor, book: Book| async move {
+        let send = |client: Client, mut actor: Actor, book: Book| async move {
+            if actor.version.sequence > BookHeader::MAX_SEQUENCE_STEP {
+                actor.version.sequence = client.account(&actor.owner()).await?.sequence + 1;
+            }
             loop {
                 let sealed = actor.seal(client.charter(), &actor.owner(), &book);
                 let saved = client.save(&sealed).await;

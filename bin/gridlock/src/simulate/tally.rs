@@ -81,7 +81,12 @@ impl<'a> Tally<'a> {
         });
         match &visit.outcome {
             Ok(_) => self.latencies.push(visit.latency),
-            Err(error) => self.failures.push(format!("firm {firm}: {error}")),
+            Err(error) => {
+                if self.failures.is_empty() {
+                    self.progress.warn(&format!("Firm {firm} has failed, and the others go on: {error}"));
+                }
+                self.failures.push(format!("firm {firm}: {error}"));
+            }
         }
         self.progress
             .set((self.latencies.len() + self.failures.len()) as f64 / self.simulated.firms.len() as f64);

@@ -219,6 +219,32 @@ fn a_key_that_is_replaced_just_after_a_restore_is_backed_up() {
 }
 
 #[test]
+fn simulated_firms_send_again_after_a_restore() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &[]);
+    let simulate =
+        |steps| workdir.run(&format!("simulate {CHARTER} --invoices e.csv --steps {steps}")).unwrap();
+    workdir.run("generate --firms 3 --invoices 6 --out e.csv").unwrap();
+    let first = simulate("enrol,send,close,fetch");
+    until_status(&workdir, |_| workdir.run("server backup --dir coop/server-7 --to backup").is_ok());
+    cluster.kill(&ServerId::ALL);
+    for words in [" --from backup --sign", ""] {
+        for server in 1..=5 {
+            workdir
+                .run(&format!("server restore --dir coop/server-{server} --proposal restore.json{words}"))
+                .unwrap();
+        }
+    }
+    ServerId::ALL[..5].iter().for_each(|&server| cluster.start(server).unwrap());
+    until_status(&workdir, |servers| servers[..5].iter().all(|it| it["status"]["health"] == "Serving"));
+    workdir.run(&format!("charter update {CHARTER}")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(simulate("send --after-run 1")["send"]["succeeded"], first["firms"]);
+    }
+}
+
+#[test]
 fn the_guides_drill_brings_a_cooperative_back_without_a_seed() {
     let dir = tempfile::tempdir().unwrap();
     let (dir, workdir) = (dir.path(), Workdir(dir.path()));

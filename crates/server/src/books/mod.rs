@@ -238,7 +238,14 @@ impl Books {
     }
 
     fn load(&self, key: BookKey, keep: Keep) -> Option<Deposit> {
-        let deposit = records::read_book(&*self.store, self.core.me, key, keep)?;
+        let Some(deposit) = records::read_book(&*self.store, self.core.me, key, keep) else {
+            let is_being_written =
+                || self.index.lock().entries.get(&key).is_some_and(|it| it.pins > 0 && !it.is_durable);
+            if records::is_damaged(&*self.store, key, is_being_written) {
+                tracing::warn!(book = %key.1, "a stored book is damaged");
+            }
+            return None;
+        };
         if is_refreshed(&self.core.replica.state.read(), key) {
             return Some(deposit.without_seeds());
         }
