@@ -124,8 +124,7 @@ fn measure(
     member: &mut Member,
     control: &mut Control,
 ) -> Result<(), Box<dyn Error>> {
-    // As in a run.
-    let _pages = (args.from != Landmark::Join).then(KeepFreedPages::for_now);
+    let _pages = KeepFreedPages::for_now();
     for step in 0..args.steps {
         let slow = Vec::from(control.spare_the_slow(member)?);
         let spared = if step % args.spare_every == 0 { &slow[..] } else { &[] };

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use gridlock_circuit::{Fabric, Tally};
+use gridlock_circuit::{Backend, Fabric, Tally};
 use gridlock_clearing::{Coins, Job, PartId, open_coins};
 use gridlock_custody::{Purpose, deal};
 use gridlock_kernels::memory::return_freed_pages;
@@ -29,6 +29,7 @@ use crate::{
     links::{TlsChannel, TlsTransport},
     measure::{
         intervals::{self, Interval},
+        memory::{MEMORY_LIMIT_BYTES, MemoryNeed, memory_bytes},
         sparing::{Opinion, Sparing},
         starvation::Starvation,
     },
@@ -135,10 +136,13 @@ impl<'a> Evaluator<'a> {
     fn take_all_steps(&mut self, run: &mut dyn Circuit, mut sealer: Sealer<Timing>) -> Result<(), Complaint> {
         let context @ MemberContext { cx, active, .. } = self.context;
         let mut interval = Interval::first(context.selected_at);
-        let mut allowance = Allowance::default();
         let mut sparing = Sparing::default();
         let mut starvation = Starvation::new(clock::now(), cx.lost_time());
-        let is_large = context.books.roster.job.slots() > MANY_SLOTS;
+        let slots = context.books.roster.job.slots();
+        let is_large = slots > MANY_SLOTS;
+        let need =
+            || MemoryNeed { bytes: memory_bytes(slots as u64, 1, 1), limit_bytes: *MEMORY_LIMIT_BYTES };
+        let mut allowance = Allowance::new((is_large && self.member.fabric().shards() == 1).then(need));
         while !run.is_done() {
             let is_iterating = run.is_iterating();
             cx.pages.keep_freed(is_iterating || allowance.is_known());
