@@ -85,12 +85,6 @@ impl Plan<'_> {
         if blocks.len() <= self.arcs() { blocks } else { Span::even(self.lanes, self.arcs()) }
     }
 
-    /// The rows that it takes back to where they were before its sort.
-    pub fn restored(&self, round: usize) -> usize {
-        let [rows, block_len] = self.kept(round);
-        self.unsorted(round).max(Blocks::span_for(self.lanes, rows, block_len).len())
-    }
-
     /// The rows that it sorts.
     pub fn unsorted(&self, round: usize) -> usize {
         if round == self.first_with_outside() { self.arcs() } else { self.received(round).len() }

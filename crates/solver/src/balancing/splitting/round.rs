@@ -89,7 +89,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
                 self.cut();
                 return Ok(Some(SplitStage { round: round + 1, task: Task::Shuffle }));
             }
-            Task::Uncut => self.uncut()?,
+            Task::Uncut => self.uncut(),
             Task::Unnet => self.unnet(),
             Task::Unsort => {
                 self.unsort()?;
@@ -116,7 +116,8 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         Ok(Task::Compare(Sort::levels(self.splitting.graph, arcs.size.span().len())))
     }
 
-    /// The sort leaves the links idle half of the time. The last round has no fold, and is short.
+    /// The sort leaves the links idle half of the time, and needs little memory. Beside the other tasks, tags would raise the
+    /// night's peak by over a gigabyte. The last round has no fold.
     fn expect_fold(&mut self) -> Result<(), Abort> {
         let is_last = self.number + 1 == self.splitting.rows.len();
         if is_last { Ok(()) } else { self.splitting.machine.expect_shuffles(&[self.blocks.span().len()]) }
@@ -162,8 +163,6 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         for (key, column) in keys.into_iter().zip(columns) {
             self.put(key, column.with_bits(folded.drain(..column.bits().len()).as_slice()));
         }
-        let rows = self.splitting.plan().unsorted(self.number + 1);
-        self.splitting.machine.expect_shuffles(&[rows])?;
         Ok(Task::Lay)
     }
 
@@ -198,13 +197,11 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         self.splitting.machine.expect_routes(1, rows);
     }
 
-    fn uncut(&mut self) -> Result<Task, Abort> {
-        let rows = Vec::from_iter((0..=self.number).rev().map(|round| self.splitting.plan().restored(round)));
-        self.splitting.machine.expect_shuffles(&rows)?;
+    fn uncut(&mut self) -> Task {
         let [record, dropped] = [PIECES.numbered(self.number), DROPPED].map(|key| self.take(key));
         let [size_bits, _] = self.widths;
         self.put(DROPPED, lines::undo(&self.blocks, &record, &low(&dropped, size_bits)));
-        Ok(if self.is_light { self.expect_unsort() } else { Task::Unnet })
+        if self.is_light { self.expect_unsort() } else { Task::Unnet }
     }
 
     fn unnet(&mut self) -> Task {
@@ -214,7 +211,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     }
 
     fn expect_unsort(&mut self) -> Task {
-        let rows = self.splitting.plan().restored(self.number);
+        let rows = self.splitting.plan().unsorted(self.number).max(self.blocks.span().len());
         self.splitting.machine.expect_routes(1, rows);
         Task::Unsort
     }
