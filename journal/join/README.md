@@ -24,3 +24,4 @@ The solver then works on *accounts*, the sums between two firms. On a market of 
 - [Short steps in the join and the final check](short-steps-in-the-join.md)
 - [The memory of a second night](a-second-night.md)
 - [Padding, and the cost outside the solver](padding.md)
+- [The join and the splitting at the links' rate](at-the-links-rate.md)

@@ -35,5 +35,5 @@ A `market` of 400,000 firms and 12 million invoices, with 8 slots a side at leas
 | Mix a bucket of answers | 8 | 1.3e9 | 20 | 53 MB, and 423 after the last |
 | Add up a slice's accounts | 7 | 1.1e9 | 75 | 8 MB |
 
-**What is left.** Three steps still write over 400 MB. The last mix writes the whole table again, only so that the sort can pick from one table. Picking from the buckets would spare that.
+**What is left.** Three steps still write over 400 MB. The last mix writes the whole table again, only so that the sort can pick from one table. Picking from the buckets would spare that, and [now does](at-the-links-rate.md).
 The first step's names could be read from the books slice by slice.
