@@ -144,3 +144,18 @@ fn a_two_faced_king_is_caught_though_the_worker_that_heard_it_has_gone_ahead() {
         "{outcomes:?}"
     );
 }
+
+#[test]
+fn shards_send_tags_ahead_and_can_part_after_a_wrong_guess() {
+    const ROWS: usize = 1 << 16;
+    let outcomes = harness(|_| ()).run_shards(2, |_, member| {
+        let zeros = vec![Column::zeros(PLANES, member.fabric().even(ROWS).own().len()); 10];
+        member.expect_shuffles(&[ROWS; 3])?;
+        for _ in 0..2 {
+            let table = member.shuffle(zeros.clone())?;
+            assert!(open(member, &table)?.iter().all(|&row| row == 0));
+        }
+        Ok(member.leave_the_other_shards()?)
+    });
+    assert!(outcomes.concat().iter().all(Result::is_ok));
+}
