@@ -5,9 +5,10 @@ import shutil
 import signal
 import subprocess
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from ..cooperative import ALL, Answer, Cooperative, Firm, read, wait, write
+from ..cooperative import ALL, Answer, Cooperative, Firm, read, wait, with_limits, write
 from . import scene
 from .clearing import OPTIMUM
 from .histories import Trade
@@ -16,7 +17,7 @@ from .scale import run_at
 
 
 class Upgrade:
-    """A cooperative that the release has founded. Operators use the release's program until `raise_the_version`."""
+    """A cooperative that the release has founded. Operators use the release's program until `finish`."""
 
     def __init__(self, c: Cooperative, **limits: int) -> None:
         self.c, self.new = c, c.options.gridlock
@@ -40,12 +41,15 @@ class Upgrade:
         c.require("P72", wait(all_are_back, 120), f"after the restart of server {server}: {c.summary()}")
         c.record.add("figures", restarted=server, program=os.path.basename(program), servers=c.summary())
 
-    def raise_the_version(self) -> None:
+    def finish(self) -> None:
+        """This release brings no new version, so the next must be refused. Any other amendment locks no firm out."""
         c = self.c
         c.require("P72", c.serves(), f"all seven are upgraded: {c.summary()}")
         c.options.gridlock = self.new
-        amended = c.amend(lambda charter: re.sub(r"(?m)^version = (\d+)$", lambda it: f"version = {int(it[1]) + 1}", charter, count=1))
-        c.require("P62 P72", amended, f"the version cannot be raised: {amended.text[-200:]}")
+        raised = c.amend(lambda charter: re.sub(r"(?m)^version = (\d+)$", lambda it: f"version = {int(it[1]) + 1}", charter, count=1))
+        c.require("P62 P72", not raised and "version" in raised.text, f"an unknown version is not refused: {raised.text[-200:]}")
+        amended = c.amend(lambda charter: with_limits(charter, {"book_expiry_runs": 9}))
+        c.require("P62 P72", amended, f"the charter cannot be amended: {amended.text[-200:]}")
 
 
 class Economy:
@@ -116,7 +120,7 @@ def the_release_is_upgraded_across_a_run(c: Cooperative) -> None:
     c.published("P72 P73", seconds=600, servers=7)
     for program in old, new:
         second.fetch(program, new)
-    upgrade.raise_the_version()
+    upgrade.finish()
     c.night("P72 P73", seconds=900, servers=7)
     for program in old, new:
         first.fetch(program, old)
@@ -164,14 +168,16 @@ class Papers:
         written = firm.insist("notice", "--run", run, "--counterparty", partner, "--out", path)
         self.c.require("P53", written, f"{firm.id} gets no notice of run {run}: {written.text[-250:]}")
 
-    def check(self, firms: list[Firm]) -> None:
+    def check(self, firms: list[Firm], readers: Sequence[Firm] = ()) -> None:
+        """Notices are verified by the firms' own folders, or by those among `readers`."""
         by_id = {firm.id: firm for firm in firms}
+        reader = by_id | {firm.id: firm for firm in readers}
         for (name, run), lines in self.statements.items():
             self.c.expect("P7 P118", self.lines(by_id[name], run) == lines, f"the statement of {name} for run {run} has changed")
         for firm, partner, run in self.notices:
             self.write_notice(by_id[firm.id], partner, run, "again.txt")
             for path in f"notice-{firm.id}-{run}.txt", "again.txt":
-                verified = by_id[partner]("verify-notice", path)
+                verified = reader[partner]("verify-notice", path)
                 self.c.expect("P53 P118", verified, f"{partner} refuses {path} of run {run}: {verified.text[-250:]}")
 
 
@@ -183,7 +189,7 @@ def on_a_new_computer(c: Cooperative, firm: Firm, place: str) -> Firm:
 
 @scene("rolling", minutes=8, is_slow=True)
 def folders_outlast_an_upgrade_and_a_restore(c: Cooperative) -> None:
-    """Six firms trade. Two upgrade after run 2, two after run 3, and two keep the release's program until the restore."""
+    """Six firms trade. Two upgrade after run 2, two after run 3, and two only after the first run that follows the restore."""
     upgrade = Upgrade(c, refresh_every_runs=3)
     trade, papers = Trade(c, 6), Papers(c)
     for firm in trade.firms:
@@ -211,17 +217,15 @@ def folders_outlast_an_upgrade_and_a_restore(c: Cooperative) -> None:
     upgrade.restart(1, upgrade.old)  # "Up to here you can go back."
     night(*((server, upgrade.new) for server in (3, 4, 5, 6, 7, 1)))
     upgrade_firms(trade.firms[2:4])
-    upgrade.raise_the_version()
+    upgrade.finish()
     night()
     papers.check([on_a_new_computer(c, firm, "after-the-upgrade") for firm in trade.firms])
     trade.end()
 
     back_up_and_restore(c)
-    papers.check([on_a_new_computer(c, firm, "after-the-restore") for firm in trade.firms])
-    for firm in trade.firms[4:]:
-        sent = firm("send")
-        c.expect("P55 P72", "upgrade_needed" in sent.text, f"after the restore, the release says: {sent.text[-250:]}")
-    upgrade_firms(trade.firms[4:])
+    recovered = [on_a_new_computer(c, firm, "after-the-restore") for firm in trade.firms]
+    papers.check(recovered)
+    papers.check(recovered, readers=trade.firms[:4])  # Those folders have not heard of the restore.
     circle = c.owe([(it.id, trade.firms[index - 1].id, f"9{index}000", 7000) for index, it in enumerate(trade.firms)])
     for firm in trade.firms:
         firm.watch()
@@ -232,4 +236,6 @@ def folders_outlast_an_upgrade_and_a_restore(c: Cooperative) -> None:
     c.published("P72 P73")
     for firm, (_, _, number, cents) in zip(trade.firms, circle, strict=True):
         c.expect("P2 P72", firm.set_off(c.closed, number) == cents, f"{firm.id} has no setoff after the restore")
+    papers.keep(trade.firms)
+    upgrade_firms(trade.firms[4:])
     trade.verify()
