@@ -11,3 +11,9 @@
 **Tests.** `a_row_and_an_einvoice_that_may_be_one_debt_are_paid_once`, `a_paid_bill_that_returns_under_another_number_waits_even_if_its_amount_recurs` and `a_bill_of_a_payment_run_that_is_renumbered_is_in_no_second_run`.
 
 **Cost.** One question for an amount that comes again at no regular period.
+
+## With another amount
+
+A correction mostly keeps the date of issue. So a new bill now waits if it has the date of one of that supplier that was paid before it came, whatever its amount. The test is `a_paid_bill_that_gives_way_to_another_of_its_date_is_not_paid_again`. It costs one question for a bill that is entered only after another of its day was paid.
+
+With a new date, and either another amount or a gap of just a month, a quarter or a year, the files are those of new trade or of rent. That stays open.

@@ -10,4 +10,9 @@
 
 **Tests.** `a_part_payment_makes_its_bill_wait_for_what_is_open` and the three after it.
 
-**Cost.** A discount costs one `confirm --open 0`. A part payment that an earlier release has read still counts as whole, since that kept no amount.
+**Cost.** A discount costs one `confirm --open 0`.
+
+## What 0.3.0 has read
+
+That release called any payment whole, and kept no amount. So each invoice that it has closed by one, and that is still in the files, is migrated as partly settled. The next files that have the entry close it again if that was for all of it. Otherwise it costs one `confirm --open 0`. Its payments to a known firm that did not fit count as on account.
+With the released program, 400.00 were paid on 1,000.00 and 250.00 on 250.00. After the upgrade a run names the first, which it did not before, and not the second. The test is `what_63808975_has_called_paid_may_be_paid_in_part`.

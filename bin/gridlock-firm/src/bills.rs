@@ -105,7 +105,7 @@ pub fn remedy(why: NoFigure) -> String {
         NoFigure::NotSaved => "Repeat this command".into(),
         NoFigure::WaitsForRun(_) => "Ask again once that is published or abandoned".into(),
         NoFigure::NotListed => "Give what your accounts have as open on it as --open, with --booked-through".into(),
-        NoFigure::HeldBack(hold) if hold.needs_open() => "If any of it is open, `confirm` it by its number, with --open".into(),
+        NoFigure::HeldBack(hold) if hold.needs_open => "If any of it is open, `confirm` it by its number, with --open".into(),
         NoFigure::HeldBack(_) => "If it is open and has been sent, `confirm` it by its number".into(),
         NoFigure::OldFiles => "Send them, and repeat this".into(),
         NoFigure::AboveFiles(_) => "Send your open invoices, and ask for no more than they have".into(),

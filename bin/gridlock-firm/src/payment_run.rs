@@ -53,6 +53,8 @@ pub struct Plan {
     form: Form,
     left_out: Vec<Value>,
     due: Due,
+    /// Its run had not been made.
+    is_new: bool,
 }
 
 enum Form {
@@ -158,12 +160,12 @@ impl Plan {
             Some(run) if Ticket::of(&session.firm, &run)?.is_some() => run.ticket,
             _ => Ticket::draw(&session.firm, request.due_by)?,
         };
-        Ok(Self { paying, bills, form, left_out, due })
+        Ok(Self { paying, bills, form, left_out, due, is_new: made.is_none() })
     }
 
     /// Call it once its change is saved, and all runs that had closed by then are over.
     pub fn finish(self, session: &Session, account: &Account) -> Result<Written> {
-        let Self { paying, bills, form, mut left_out, due } = self;
+        let Self { paying, bills, form, mut left_out, due, is_new } = self;
         let Transfers { run, bills: mut transfers, others } =
             session.firm.transfers(&paying, account)?.map_err(refusal)?;
         let amounts = transfers.iter().map(|it| it.map_or(0, |it| it.cents));
@@ -214,6 +216,7 @@ impl Plan {
         Claim {
             file: file.as_deref(),
             run,
+            is_new,
             paying: &paying,
             proposal,
             bills: &bills,

@@ -78,10 +78,7 @@ fn backup_with_a_sheet() -> Vec<u8> {
     let exports = vec![Export { invoices: invoices(), ..Export::default() }];
     let change = Change::Files(Files { exports, einvoices: invoices(), ..Files::default() });
     let (sheet, _) = rules::apply(Sheet::default(), vec![change.into()], &Facts::at(Moment::default()));
-    let remark = (
-        Some(Hold { reason: rules::Reason::Raised, run: RunId(1), doubt: None }),
-        Some((RunId(0), RunId(1), 5u64)),
-    );
+    let remark = (Some(Hold::new(rules::Reason::Raised, RunId(1))), Some((RunId(0), RunId(1), 5u64)));
     [&[SHEET, 4][..], &encode(&(sheet, vec![remark; 2]))].concat()
 }
 

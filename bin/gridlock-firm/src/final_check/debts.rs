@@ -1,7 +1,7 @@
 //! For each debt, set off + paid + credited + this transfer ≤ billed.
 //!
 //! Up to four sources say what is billed, each as of some run, and the sum must fit under each: the request, the ledger's
-//! list, the e-invoice, and what the last setoff has left.
+//! list, the e-invoice, and what the last setoff has left. A payment on account counts for each e-invoice that it may be for.
 
 use std::collections::HashSet;
 
@@ -15,7 +15,28 @@ use crate::bills::name;
 pub(super) fn check(claim: Claim, books: &Books) -> Result<(), Fault> {
     let are_net = HashSet::<_>::from_iter(claim.paying.net_transfers.iter().flat_map(|it| &it.bills));
     let overpaid = claim.paid().find(|&(bill, it)| !fits(bill, it, are_net.contains(&bill.key()), books));
-    overpaid.map_or(Ok(()), |(bill, _)| Err(Fault::Overpaid(name(bill))))
+    if let Some((bill, _)) = overpaid {
+        return Err(Fault::Overpaid(name(bill)));
+    }
+    let short = claim.paid().find(|&(bill, it)| claim.is_new && may_fall_short(bill, it, books));
+    short.map_or(Ok(()), |(bill, _)| Err(Fault::Unnamed(format!("the rest of {}", name(bill)))))
+}
+
+/// A bill that is paid by its list is paid whole. If nobody has said which setoffs that shows, it may have any of them off
+/// already, and is then open for more.
+fn may_fall_short(bill: &BillToPay, transfer: Transfer, Books { sheet, facts, .. }: &Books) -> bool {
+    let key = bill.key();
+    let Some((row, list)) = sheet.rows.get(&key).and_then(|row| Some((row, row.exported?))) else {
+        return false;
+    };
+    let is_said = bill.amount_cents.is_some()
+        || row.paid.and_then(|it| it.figure?.booked).is_some()
+        || row.is_confirmed
+        || sheet.inferred_after.is_none();
+    let all = setoffs(&key, facts);
+    let Some((first, last)) = all.iter().find(|it| it.run > list.basis).zip(all.last()) else { return false };
+    let credited = sheet.credits.get(&key).copied().unwrap_or(0);
+    !is_said && transfer.cents + transfer.credit_cents + credited + first.cents <= last.left_cents
 }
 
 /// A transfer that `is_net` lists credits, which need not be its bills' own. `file` checks that as a whole.
@@ -26,7 +47,7 @@ fn fits(bill: &BillToPay, transfer: Transfer, is_net: bool, books: &Books) -> bo
     let row = sheet.rows.get(&key).unwrap_or(&unlisted);
     // What the firm said when the run was made.
     let booked = row.paid.and_then(|it| it.figure?.booked).unwrap_or_default();
-    let paid = i128::from(paid_cents.get(&key).copied().unwrap_or(0));
+    let paid = i128::from(paid_cents.get(&key).copied().unwrap_or(0)) + i128::from(row.on_account_cents);
     let net = paid + i128::from(transfer.cents);
     let gross = net + i128::from(transfer.credit_cents);
     let credited = i128::from(sheet.credits.get(&key).copied().unwrap_or(0));

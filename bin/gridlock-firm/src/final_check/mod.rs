@@ -3,7 +3,8 @@
 //!
 //! 1. `file`: read back, the file has just the transfers that the firm is told of.
 //! 2. `debts`: for each debt, set off + paid + credited + this transfer ≤ billed.
-//! 3. `places`: each due bill is in one place: this file, a numbered earlier run, settled, or named as left out.
+//! 3. `places`: each due bill is in one place: this file, a numbered earlier run, settled, or named as left out. So is
+//!    whatever a transfer may leave of its bill.
 //!
 //! It can only refuse. `journal/offers/a-final-check.md` has the reasons.
 
@@ -30,6 +31,8 @@ use crate::session::Session;
 pub struct Claim<'a> {
     pub file: Option<&'a str>,
     pub run: Option<PaymentRun>,
+    /// Otherwise it was made before this request, and beside the lists of its time.
+    pub is_new: bool,
     pub paying: &'a Paying,
     /// The proposal that was rewritten, and the places of its transfers that pass unchanged.
     pub proposal: Option<(&'a Proposal, &'a BTreeSet<usize>)>,

@@ -72,16 +72,19 @@ fn bill(counterparty: &str, number: &str) -> BillToPay {
     BillToPay { counterparty: counterparty.to_owned(), number: number.to_owned(), amount_cents: None }
 }
 
-/// Whether the files show all of it as paid or credited, or a numbered run or a figure from `pay` has all that is left.
+/// Whether all of an e-invoice is paid or credited, or a numbered run or a figure from `pay` has all that is left. What a
+/// list still has may be net of any of those, so a run that has left a rest covers nothing, and no evidence closes it.
 fn is_dealt_with(key: &Key, row: &Row, facts: &Facts) -> bool {
     let sent = row.paid.and_then(|paid| match paid.way {
+        Way::InRun(transfer) if transfer.rest_cents > transfer.credit_cents => Some(0),
         Way::InRun(transfer) => Some(transfer.cents + transfer.credit_cents),
         Way::ByHand | Way::Reserved => paid.figure.map(|it| it.cents),
     });
     let by_files = left_by_the_files(key, row, RunId(0), facts).unwrap_or(0);
     let left = setoffs(key, facts).last().map_or(by_files, |it| by_files.min(it.left_cents.into()));
+    let is_listed = row.exported.is_some_and(|it| it.cents > 0);
     sent.is_some_and(|it| left <= it.into())
-        || matches!(row.closed, Some(Closed::Paid | Closed::Credited { is_whole: true }))
+        || (!is_listed && matches!(row.closed, Some(Closed::Paid | Closed::Credited { is_whole: true })))
 }
 
 pub(super) fn check(claim: Claim, due: &Due) -> Result<(), Fault> {

@@ -159,6 +159,7 @@ impl Run {
         let claim = Claim {
             file: Some(&*self.file).filter(|it| !it.is_empty()),
             run: None,
+            is_new: true,
             paying: &self.paying,
             proposal: self.proposal.as_ref().map(|(proposal, others)| (proposal, others)),
             bills: &self.bills,
@@ -230,7 +231,7 @@ fn a_file_that_differs_from_what_the_firm_is_told_is_refused() {
 
 #[test]
 fn one_cent_too_many_is_refused_whatever_has_settled_it() {
-    let plants: [fn(&mut Run); 9] = [
+    let plants: [fn(&mut Run); 10] = [
         |run| run.transfers[0] = pays(601),
         |run| run.books.facts.setoffs.get_mut(&key("RE1")).unwrap()[0].cents += 1,
         |run| run.books.facts.setoffs.get_mut(&key("RE1")).unwrap()[0].left_cents -= 1,
@@ -238,6 +239,7 @@ fn one_cent_too_many_is_refused_whatever_has_settled_it() {
         |run| run.books.sheet.credits.extend([(key("RE1"), 1)]),
         |run| run.bills[0].amount_cents = Some(999),
         |run| run.row("RE1").closed = Some(Closed::PartPaid),
+        |run| run.row("RE1").on_account_cents = 1,
         |run| {
             run.row("RE1").einvoice = Some(EInvoice { cents: 999, is_in_files: true, ..EInvoice::default() })
         },
@@ -273,6 +275,23 @@ fn a_booked_setoff_and_a_credit_note_come_off_once() {
     assert_eq!([after(Form::Csv, booked), after(Form::Csv, credited)], [Ok(()), Ok(())]);
 }
 
+/// The list has booked the setoff of 4.00, and does not say so.
+#[test]
+fn a_setoff_that_may_be_taken_off_twice_is_refused() {
+    let fallen = |is_confirmed| {
+        after(Form::Csv, |run| {
+            run.books.sheet.inferred_after = Some(RunId(0));
+            run.row("RE1").exported.as_mut().unwrap().cents = 600;
+            run.row("RE1").is_confirmed = is_confirmed;
+            run.transfers[0] = pays(200);
+        })
+    };
+    assert_eq!(
+        [fallen(false), fallen(true)],
+        [Err(Fault::Unnamed(format!("the rest of {}", of_b("RE1")))), Ok(())]
+    );
+}
+
 #[test]
 fn a_bill_in_two_places_is_refused() {
     let twice = |run: &mut Run| {
@@ -300,7 +319,18 @@ fn a_due_bill_in_no_place_is_refused() {
     assert_eq!(silent(|row| row.paid = Some(Paid { way: Way::Reserved, ..Paid::default() })), unnamed("RE3"));
     assert_eq!(silent(|row| row.closed = Some(Closed::PartPaid)), unnamed("RE3"));
     assert_eq!(silent(|row| row.paid = in_a_run(70)), Ok(()));
-    assert_eq!(silent(|row| row.closed = Some(Closed::Paid)), Ok(()));
+    assert_eq!(silent(|row| row.closed = Some(Closed::Paid)), unnamed("RE3"));
+    assert_eq!(silent(|row| row.closed = Some(Closed::Credited { is_whole: true })), unnamed("RE3"));
+    let paid_einvoice = |row: &mut Row| {
+        as_an_einvoice(row);
+        row.closed = Some(Closed::Paid);
+    };
+    assert_eq!(silent(paid_einvoice), Ok(()));
+    let half_in_a_run = |row: &mut Row| {
+        let half = Transfer { run: 1, cents: 70, credit_cents: 0, rest_cents: 70 };
+        row.paid = Some(Paid { way: Way::InRun(half), ..Paid::default() });
+    };
+    assert_eq!(silent(half_in_a_run), unnamed("RE3"));
     assert_eq!(silent(|row| row.invoice.as_mut().unwrap().due = "2027-02-05".into()), Ok(()));
     assert_eq!(after(Form::Csv, |run| run.transfers[1] = Err(NoFigure::Withdrawn)), unnamed("RE2"));
 

@@ -158,9 +158,6 @@ fn campaign_of_payers() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a bare confirmation undoes a payment on account")]
-fn a_bare_confirmation_undoes_no_payment_on_account() {
-    let faults = payers::play(20_760).faults;
-    let is_undone = faults.iter().any(|it| it.1.starts_with("a part payment is undone"));
-    assert!(!is_undone, "known bug: a bare confirmation undoes a payment on account");
+fn so_do_the_payers_that_once_failed() {
+    search(payers::play, [18, 10_641, 11_117, 20_014, 20_405, 20_410, 20_760]);
 }

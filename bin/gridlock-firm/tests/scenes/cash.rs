@@ -88,6 +88,22 @@ fn fund() -> Desk {
     fund_with(Limits::default())
 }
 
+/// Two rows match if they have one number and one amount. The fund's limit for B is 1,000.
+#[test]
+#[should_panic(expected = "known bug: a deposit matches although the limits differ")]
+fn a_deposit_takes_no_part_while_the_limits_differ() {
+    let deposit = |desk: &Desk, side| {
+        let slots = desk.cooperative.offer("A");
+        let is_it =
+            |it: &&Slot| is_cash(it) && it.key.side == side && it.key.counterparty == FirmTag::of("B");
+        slots.iter().find(is_it).map(|it| (it.key.reference, it.open_cents)).unwrap()
+    };
+    let user = Desk::new();
+    user.run("cash join B --accept-up-to 0 --balance 600");
+    let are_alike = deposit(&fund(), Side::Payable) == deposit(&user, Side::Receivable);
+    assert!(!are_alike, "known bug: a deposit matches although the limits differ");
+}
+
 #[test]
 fn a_deposit_is_spent_once_however_late_the_fund_renews_or_posts() {
     let fund = fund();

@@ -267,6 +267,8 @@ fn an_amount_that_is_confirmed_says_nothing_of_what_is_booked() {
     a.run("confirm --counterparty B --number 41 --open 600");
     a.watch_export("41=500");
     a.run("confirm --all");
+    assert_eq!(a.offer(), "", "200 or 500 may be open");
+    a.confirm_open("41", 200);
     assert_eq!(a.offer(), "41=200");
 }
 

@@ -137,7 +137,7 @@ fn a_paid_debt_that_returns_under_another_number_waits_after_any_time() {
             a.send(">1=1");
             a.quiet_nights(30);
         }
-        a.send(&format!("RE3A=70@{} RE4=71@{first}", if is_dated_anew { a.date(0) } else { first.clone() }));
+        a.send(&format!("RE3A=70@{} RE4=71@{}", if is_dated_anew { a.date(0) } else { first }, a.date(-119)));
         assert_eq!([left_out(&a.run(&due_by(&a, 0))), lines(&a)], ["RE3A:needs_amount", "RE4=71"]);
     }
 }
@@ -271,8 +271,8 @@ fn a_withdrawn_bill_teaches_no_account() {
     a.run("send inbox");
     a.withdraw("40");
     a.run(&format!("{} --new-account {BRAVO}", to_the_bank(&a, 9)));
-    issue(&a, "42=140", 12, &to(OTHER));
-    issue(&a, "43=30", 12, &to(BRAVO));
+    issue(&a, &format!("42=140@{}", a.date(-1)), 12, &to(OTHER));
+    issue(&a, &format!("43=30@{}", a.date(-1)), 12, &to(BRAVO));
     a.run("send inbox");
     assert!(left_out(&a.run(&to_the_bank(&a, 12))).contains("42:changed_account"));
     assert_eq!(texts(&a.read("run.xml"), "IBAN"), [OWN, BRAVO]);

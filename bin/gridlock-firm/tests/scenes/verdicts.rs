@@ -361,17 +361,12 @@ fn an_einvoice_that_is_set_off_and_paid_in_full_shows_its_refund() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a paid debt that is billed anew at another amount is paid again")]
 fn a_paid_bill_that_gives_way_to_another_of_its_date_is_not_paid_again() {
     let a = Desk::new();
     a.send(&format!("1=70@{}", a.date(0)));
     a.run(&due_by(&a, 0));
-    a.send(&format!("1A=69@{}", a.date(0)));
-    assert_eq!(
-        run_by(&a, 1)[0],
-        "",
-        "known bug: a paid debt that is billed anew at another amount is paid again"
-    );
+    a.send(&format!("1A=69@{} 2=68@{}", a.date(0), a.date(-1)));
+    assert_eq!(run_by(&a, 1), ["2=68", "1A:needs_amount"]);
 }
 
 #[test]
@@ -402,7 +397,6 @@ fn a_row_that_was_entered_a_day_after_its_einvoice_is_its_twin_and_is_collected_
 
 /// The list first falls by a payment of 80, and then by the setoff. It never says what is booked.
 #[test]
-#[should_panic(expected = "known bug: a setoff that is booked after a confirmation is taken off twice")]
 fn a_setoff_that_is_booked_after_a_confirmation_is_taken_off_once() {
     let a = Desk::new().with_a_sale();
     a.send("1=200");
@@ -410,12 +404,36 @@ fn a_setoff_that_is_booked_after_a_confirmation_is_taken_off_once() {
     a.watch_export("1=120");
     a.confirm_open("1", 90);
     a.watch_export("1=90");
-    a.attempt(&due_by(&a, 0));
-    let paid = a.path("run.csv").exists().then(|| lines(&a));
-    assert!(
-        paid.is_none_or(|it| it == "1=90"),
-        "known bug: a setoff that is booked after a confirmation is taken off twice"
-    );
+    assert_eq!((questions(&a), a.offered("1")), ("1:may_be_booked".into(), 0));
+    assert_eq!(a.error_of(&due_by(&a, 0)), "say_what_is_booked");
+    a.confirm_open("1", 90);
+    assert_eq!(run_by(&a, 0), ["1=90", ""]);
+}
+
+#[test]
+fn a_run_that_rests_on_a_confirmation_can_be_repeated_after_the_next_list() {
+    let a = Desk::new().with_a_sale();
+    a.send("1=200");
+    a.night("1=30");
+    a.watch_export("1=120");
+    a.confirm_open("1", 90);
+    assert_eq!(run_by(&a, 0), ["1=90", ""]);
+    a.watch_export(&format!("1=120 C/2=5@{}", a.date(9)));
+    assert_eq!(run_by(&a, 0), ["1=90", ""]);
+}
+
+#[test]
+fn a_list_that_may_show_the_first_of_two_setoffs_needs_a_word_on_that() {
+    for (booked, paid) in [(1, "1=150"), (0, "1=120")] {
+        let a = Desk::new().with_a_sale();
+        a.send("1=200");
+        a.night("1=30");
+        a.night("1=20");
+        a.watch_export("1=170");
+        assert_eq!(a.error_of(&due_by(&a, 0)), "say_what_is_booked");
+        a.run(&format!("{} --booked-through {booked}", due_by(&a, 0)));
+        assert_eq!(lines(&a), paid);
+    }
 }
 
 #[test]
@@ -476,22 +494,23 @@ fn an_einvoice_that_stays_after_its_ledger_has_booked_its_setoff_and_its_run_is_
 }
 
 #[test]
-#[should_panic(expected = "known bug: a payment that its day's list shows already settles the rest")]
-fn a_payment_that_its_days_list_shows_already_does_not_settle_the_rest() {
-    let a = Desk::new();
-    a.send("8770=1000");
-    a.send("8770=500");
-    write_payment(&a, "bank.xml", 500, "Invoice 8770");
-    a.run("send --add bank.xml");
-    assert_ne!(
-        run_by(&a, 0),
-        ["", ""],
-        "known bug: a payment that its day's list shows already settles the rest"
-    );
+fn a_payment_or_a_note_that_a_list_may_show_already_does_not_settle_the_rest() {
+    for is_a_note in [false, true] {
+        let a = Desk::new();
+        a.send("8770=1000");
+        a.send("8770=500");
+        match is_a_note {
+            true => a.credit("G1=500", Some("8770")),
+            false => write_payment(&a, "inbox/bank.xml", 500, "Invoice 8770"),
+        }
+        a.run("send --add inbox");
+        assert_eq!(run_by(&a, 0), ["", if is_a_note { "8770:needs_amount" } else { "8770:paid_before" }]);
+        a.confirm_open("8770", 500);
+        assert_eq!(run_by(&a, 1), ["8770=500", ""]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: after a restore the rest of a lost run's part payment is not named")]
 fn after_a_restore_the_rest_of_a_lost_runs_part_payment_is_named() {
     let a = Desk::new();
     a.send("8770=1000");
@@ -506,9 +525,78 @@ fn after_a_restore_the_rest_of_a_lost_runs_part_payment_is_named() {
     a.send("8770=500");
     let report = laptop.attempt(&due_by(&a, 0)).remove(0);
     assert_eq!(report["error"]["code"], "nothing_to_pay");
-    assert_ne!(
-        left_out(&report),
-        "",
-        "known bug: after a restore the rest of a lost run's part payment is not named"
-    );
+    assert_eq!(left_out(&report), "8770:in_payment_run");
+}
+
+/// The second entry names another bill and does not fit, or is for more than this bill.
+#[test]
+fn no_other_payment_hides_one_on_account_from_a_bare_confirmation() {
+    for (euros, text) in [(900, "Invoice 8771"), (5000, "Thanks")] {
+        for is_sent_apart in [false, true] {
+            let a = Desk::new();
+            a.issue("8770=1000 8771=300");
+            a.run("send inbox");
+            write_payment(&a, "inbox/1.xml", 400, "On account");
+            if is_sent_apart {
+                a.run("send inbox");
+            }
+            a.quiet_nights(1);
+            write_payment(&a, "inbox/2.xml", euros, text);
+            a.run("send inbox");
+            assert_eq!(a.error_of("confirm --counterparty B --number 8770"), "say_what_is_open");
+            a.run("confirm --all");
+            assert!(run_by(&a, 0)[1].contains("8770:needs_amount"));
+            a.confirm_open("8770", 600);
+            assert_eq!(run_by(&a, 1)[0], "8770=600");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_withdrawal_hide_a_part_payment() {
+    for text in ["Invoice 8770", "On account"] {
+        let a = Desk::new();
+        a.issue("8770=1000");
+        a.run("send inbox");
+        write_payment(&a, "inbox/bank.xml", 400, text);
+        a.run("send inbox");
+        a.withdraw("8770");
+        assert_eq!(a.error_of("confirm --counterparty B --number 8770"), "say_what_is_open", "{text}");
+    }
+}
+
+/// The ledger has not booked the run, and a person takes its amount for open.
+#[test]
+fn no_confirmation_puts_a_bill_into_a_second_run_until_it_is_undone() {
+    for has_a_new_key in [false, true] {
+        let a = Desk::new();
+        a.send("7001=1000");
+        a.run(&due_by(&a, 0));
+        if has_a_new_key {
+            a.replace_key();
+            a.run("recover");
+            a.send("7001=1000");
+        }
+        assert_eq!(a.error_of("confirm --counterparty B --number 7001 --open 1000"), "in_payment_run");
+        assert_eq!((run_by(&a, 1)[0].as_str(), a.offered("7001")), ("", 0));
+        a.run("withdraw --undo --counterparty B --number 7001");
+        a.confirm_open("7001", 1000);
+        assert_eq!(run_by(&a, 2), ["7001=1000", ""]);
+    }
+}
+
+#[test]
+fn nor_more_than_the_rest_of_a_part_that_a_run_has_paid() {
+    let a = Desk::new();
+    a.send("8770=1000");
+    a.run("contact Bravo B");
+    propose(&a, "M", &[("Bravo", "400", &document("CINV", "8770", "RmtdAmt", "400"))]);
+    a.run(BY_PROPOSAL);
+    assert_eq!(a.error_of("confirm --counterparty B --number 8770 --open 600.01"), "in_payment_run");
+    a.confirm_open("8770", 600);
+    a.send("8770=1000 C/1=5");
+    a.run("confirm --all");
+    assert_eq!(a.error_of("confirm --counterparty B --number 8770 --open 1000"), "in_payment_run");
+    a.confirm_open("8770", 600);
+    assert_eq!(run_by(&a, 0), ["8770=600 1=5", ""]);
 }

@@ -307,6 +307,21 @@ fn what_was_kept_out_stays_out_until_it_is_confirmed(release: Release) {
     assert_eq!(["P-7001", "P-7002", "G-2"].map(|it| after[it][1].as_u64().unwrap()), [0, 20_000, 80_000]);
 }
 
+/// It kept no amounts. The grocer's queue has the bank's statement again, which pays all of P-7001.
+#[test]
+fn what_63808975_has_called_paid_may_be_paid_in_part() {
+    let old = Old::unpack(Release::R63808975, Moment::BetweenRuns);
+    let grocer = gridlock_client::Firm::open(&old.dir.path().join("firms/grocer")).unwrap();
+    let hold = |view: gridlock_client::View, number: &str| {
+        let it = view.lines.into_iter().find(|it| it.invoice.number == number).unwrap().held_back.unwrap();
+        json!([it.reason, it.needs_open()])
+    };
+    let as_saved = || grocer.view_of(grocer.saved_book().unwrap().unwrap(), None).unwrap();
+    assert_eq!(hold(as_saved(), "P-7001"), json!(["partly_settled", true]));
+    assert_eq!(hold(as_saved(), "D-8002")[1], true, "450.00 were paid on account");
+    assert_eq!(hold(grocer.view(None).unwrap(), "P-7001"), json!(["closed", false]));
+}
+
 #[test]
 fn no_bill_that_63808975_has_paid_is_paid_again() {
     let old = Old::start(Release::R63808975, Moment::BetweenRuns);

@@ -18,11 +18,12 @@ pub struct HeldBack {
     pub reason: Reason,
     /// The weightiest of its doubts.
     pub doubt: Option<Doubt>,
+    needs_open: bool,
 }
 
 impl HeldBack {
-    pub(super) fn new(invoice: &Invoice, Hold { reason, run, doubt }: Hold) -> Self {
-        Self { invoice: invoice.clone(), run, reason, doubt }
+    pub(super) fn new(invoice: &Invoice, Hold { reason, run, doubt, needs_open }: Hold) -> Self {
+        Self { invoice: invoice.clone(), run, reason, doubt, needs_open }
     }
 
     pub(super) fn needs_telling(&self) -> bool {
@@ -31,11 +32,11 @@ impl HeldBack {
 
     /// Whether only a confirmation with an amount lifts it.
     pub fn needs_open(&self) -> bool {
-        self.hold().needs_open()
+        self.needs_open
     }
 
     fn hold(&self) -> Hold {
-        Hold { reason: self.reason, run: self.run, doubt: self.doubt }
+        Hold { reason: self.reason, run: self.run, doubt: self.doubt, needs_open: self.needs_open }
     }
 }
 
@@ -54,7 +55,7 @@ impl fmt::Display for HeldBack {
 /// What follows the name of its invoice.
 impl fmt::Display for Hold {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { run, reason, doubt } = self;
+        let Self { run, reason, doubt, .. } = self;
         match reason {
             Reason::Withdrawn => write!(f, "was withdrawn, and is still in your files"),
             Reason::Paid => write!(f, "was taken out to be paid, and is still in your files"),
@@ -189,7 +190,10 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             write!(f, "may have fallen by a payment of just what run {run} set off, and not by booking that")
         }
         Doubt::BilledAnew => {
-            write!(f, "has the amount of an earlier invoice with that firm, and may bill the same debt again")
+            write!(
+                f,
+                "has the amount of an earlier invoice with that firm, or the date of a paid one, and may bill the same debt again"
+            )
         }
         Doubt::AnotherId => {
             write!(

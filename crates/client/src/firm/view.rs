@@ -211,6 +211,7 @@ impl View {
             after: self.published,
             revision: self.revision,
             is_for_all: matches!(which, Which::All),
+            has_amounts: open_cents.is_some(),
         };
         Ok((Change::Confirm(confirmation), lines))
     }

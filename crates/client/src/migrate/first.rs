@@ -103,11 +103,7 @@ pub fn book(draft: &Draft, now: Moment) -> Option<(Contents, Format)> {
             through,
             cents: cents.saturating_sub(sent.shown_cents),
         };
-        let held_back = sent.is_held_back.then_some(Hold {
-            reason: rules::Reason::AwaitsFiles,
-            run: RunId(0),
-            doubt: None,
-        });
+        let held_back = sent.is_held_back.then_some(Hold::new(rules::Reason::AwaitsFiles, RunId(0)));
         (
             Key::of(&listed.invoice),
             Remark { held_back, unshown: sent.set_off.map(total).filter(|it| it.cents > 0) },

@@ -12,9 +12,9 @@ use super::first::DAY_MS;
 use crate::Choices;
 use crate::backup::{self, Total};
 use crate::rules::{
-    self, Barred, Bill, Cash, CashChange, Choosing, Closed, Confirmation, Credited, EInvoice, Event,
-    EvidenceKind, ExportFile, Exported, Extent, Figure, Key, Likeness, Moment, NetTransfer, OtherTransfer,
-    PaidBill, Peak, Quoted, Record, Scope, Sender, Sighting, Taken, TakenCredit, Trace, Which,
+    self, Barred, Bill, Cash, CashChange, Choosing, Closed, Credited, EInvoice, Event, EvidenceKind,
+    ExportFile, Exported, Extent, Figure, Key, Likeness, Moment, NetTransfer, OtherTransfer, PaidBill, Peak,
+    Quoted, Record, Scope, Sender, Sighting, Taken, TakenCredit, Trace, Which,
 };
 
 #[derive(Deserialize)]
@@ -32,10 +32,11 @@ struct Remark {
 /// Reads what is `packed` in a backup of this length.
 pub fn contents(packed: &[u8], backup_bytes: usize) -> Option<backup::Contents> {
     let Contents { sheet, remarks } = backup::unpack(packed, backup_bytes)?;
-    let hold = |(reason, run, doubt): (Reason, RunId, Option<Doubt>)| rules::Hold {
-        reason: reason.into(),
-        run,
-        doubt: doubt.map(Into::into),
+    let hold = |(reason, run, doubt): (Reason, RunId, Option<Doubt>)| {
+        let doubt = doubt.map(rules::Doubt::from);
+        let needs_open = matches!(reason, Reason::Credited | Reason::MayBeBooked)
+            || doubt.is_some_and(rules::Doubt::needs_open);
+        rules::Hold { reason: reason.into(), run, doubt, needs_open }
     };
     let remark = |Remark { held_back, unshown }| backup::Remark { held_back: held_back.map(hold), unshown };
     Some(backup::Contents { sheet: sheet.into(), remarks: remarks.into_iter().map(remark).collect() })
@@ -92,7 +93,9 @@ impl From<Sheet> for rules::Sheet {
     fn from(old: Sheet) -> Self {
         let keyed =
             |(key, row): (Option<Key>, Row)| Some((row.invoice.as_ref().map(Key::of).or(key)?, row.into()));
-        let rows = old.rows.into_iter().filter_map(keyed).collect();
+        let mut rows = old.rows.into_iter().filter_map(keyed).collect();
+        let mut stops = old.stops.into_iter().map(|(scope, stop)| (scope, stop.into())).collect();
+        note_payments_on_account(&mut rows, &mut stops);
         let others = old.other_transfers;
         let payment_runs = Vec::from_iter(old.payment_runs.iter().map(|run| run.convert(&others)));
         let traces = old.barred_as_paid.concat().into_iter().chain(old.settled.last_seen.keys().copied());
@@ -135,7 +138,7 @@ impl From<Sheet> for rules::Sheet {
             ids_of_credits: old.ids_of_credits,
             guessed: old.guessed,
             rows,
-            stops: old.stops.into_iter().map(|(scope, stop)| (scope, stop.into())).collect(),
+            stops,
             seen: old.seen.into(),
             quoted: old.quoted,
             revision: old.revision,
@@ -148,6 +151,24 @@ impl From<Sheet> for rules::Sheet {
             listed_sides: old.listed_sides,
             recurring: old.recurring,
             cash: old.cash,
+        }
+    }
+}
+
+/// That release did not keep whether a payment to a known firm named any invoice.
+fn note_payments_on_account(
+    rows: &mut BTreeMap<Key, rules::Row>,
+    stops: &mut BTreeMap<(Scope, bool), rules::Stop>,
+) {
+    for (&((side, partner), _), stop) in stops {
+        let (Some(partner), rules::Doubt::Payment { is_on_account, .. }) = (partner, &mut stop.doubt) else {
+            continue;
+        };
+        *is_on_account = true;
+        for (_, row) in rows.range_mut(Key { side, partner, number: 0 }.numbers()) {
+            if row.doubts.iter().any(|it| matches!(it, rules::Doubt::Payment { .. })) {
+                row.doubt(stop.doubt);
+            }
         }
     }
 }
@@ -178,6 +199,7 @@ struct Row {
 
 impl From<Row> for rules::Row {
     fn from(old: Row) -> Self {
+        let is_listed = old.invoice.is_some();
         Self {
             invoice: old.invoice,
             exported: old.exported,
@@ -188,7 +210,8 @@ impl From<Row> for rules::Row {
             means: if old.is_collected { rules::Means::Other } else { rules::Means::Transfer },
             is_withdrawn: old.is_withdrawn,
             paid: old.paid.map(Into::into),
-            closed: old.closed,
+            // That release called any payment whole, and kept no amount. The next files that have it say which it was.
+            closed: old.closed.map(|it| if it == Closed::Paid && is_listed { Closed::PartPaid } else { it }),
             credited: old.credited,
             out_after: old.out_after,
             lacks_marks: old.lacks_marks,
@@ -199,6 +222,7 @@ impl From<Row> for rules::Row {
             is_no_namesake: old.is_no_namesake,
             recurs: old.recurs,
             last_billed: old.last_billed,
+            on_account_cents: 0,
         }
     }
 }
@@ -413,7 +437,7 @@ pub enum Change {
     Withdraw(Which),
     Pay(Paying),
     Undo(Which),
-    Confirm(Confirmation),
+    Confirm { open_cents: Vec<(Key, u64)>, after: RunId, revision: u32, is_for_all: bool },
     PayDay(Which, Option<Day>),
     Choose(Choosing),
     Pad(Padding),
@@ -430,7 +454,15 @@ impl From<Change> for rules::Change {
             Change::Withdraw(which) => Self::Withdraw(which),
             Change::Pay(paying) => Self::Pay(paying.into()),
             Change::Undo(which) => Self::Undo(which),
-            Change::Confirm(confirmation) => Self::Confirm(confirmation),
+            Change::Confirm { open_cents, after, revision, is_for_all } => {
+                Self::Confirm(rules::Confirmation {
+                    open_cents,
+                    after,
+                    revision,
+                    is_for_all,
+                    has_amounts: true,
+                })
+            }
             Change::PayDay(which, day) => Self::PayDay(which, day),
             Change::Choose(choosing) => Self::Choose(choosing),
             Change::Pad(padding) => Self::Pad(padding),

@@ -178,7 +178,7 @@ pub fn contents(packed: &[u8], backup_bytes: usize) -> Option<backup::Contents> 
     let Contents { sheet, remarks } = backup::unpack(packed, backup_bytes)?;
     let short = Vec::from_iter(remarks.iter().map(|it| matches!(it.held_back, Some((Reason::Shortfall, _)))));
     let remark = |Remark { held_back, unshown }| backup::Remark {
-        held_back: held_back.map(|(reason, run)| Hold { reason: reason.into(), run, doubt: None }),
+        held_back: held_back.map(|(reason, run)| Hold::new(reason.into(), run)),
         unshown,
     };
     Some(backup::Contents {

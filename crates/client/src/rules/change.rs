@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{CashChange, CashRejection, Key, Moment, Paying, Scope, Sheet};
+use super::{CashChange, CashRejection, Key, LeftByRuns, Moment, Paying, Scope, Sheet};
 use crate::Choices;
 
 /// One command's wish.
@@ -52,6 +52,8 @@ pub struct Confirmation {
     pub revision: u32,
     /// It answers for all invoices, so also for [marks that are lost](Sheet::marks_lost_on).
     pub is_for_all: bool,
+    /// The person has given those amounts, and not only agreed to them.
+    pub has_amounts: bool,
 }
 
 /// A change in its turn.
@@ -446,6 +448,13 @@ pub enum Rejection {
         "more is confirmed than your files and the setoffs leave of that invoice. Send it with its true amount"
     )]
     MoreThanStated,
+    /// A confirmation is for more than a payment run leaves.
+    #[error(
+        "payment run {} has that bill, and leaves {}.{:02} of it. If the bank has refused or returned that transfer, repeat \
+         it there, or first undo it here (`withdraw --undo` with its number)",
+        .0.run, .0.cents / 100, .0.cents % 100
+    )]
+    InPaymentRun(LeftByRuns),
     /// See [`Queued::is_overtaken`].
     #[error("another computer has saved a book since this change was made. Repeat it, if you still mean it")]
     Overtaken,
@@ -488,6 +497,7 @@ impl Rejection {
             Self::Outdated => "outdated",
             Self::SayWhatIsOpen => "say_what_is_open",
             Self::MoreThanStated => "more_than_stated",
+            Self::InPaymentRun(_) => "in_payment_run",
             Self::Overtaken => "overtaken",
             Self::Cash(why) => why.code(),
             Self::NoRoom { code, .. } => code,

@@ -34,7 +34,7 @@ pub enum Doubt {
         day: Day,
         /// Its amount, if that is known.
         cents: Option<u64>,
-        /// It is with this firm, and names none of its invoices. So it may be a part of any.
+        /// It, or an earlier one, is with this firm and names none of its invoices. So it may be a part of any.
         is_on_account: bool,
     },
     /// A file that came on this day was not understood.
@@ -92,6 +92,17 @@ impl Doubt {
             || matches!(self, Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince | Self::Unexplained)
     }
 
+    /// What stands for this one and `other`. A row and a stop have room for one of a kind, and must forget no reason to wait.
+    pub(super) fn with(self, other: Self) -> Self {
+        let is_on_account =
+            [self, other].iter().any(|it| matches!(it, Self::Payment { is_on_account: true, .. }));
+        match (self, other) {
+            (Self::Payment { day, .. }, Self::Payment { day: later, .. }) if day < later => other.with(self),
+            (Self::Payment { day, cents, .. }, _) => Self::Payment { day, cents, is_on_account },
+            _ => self,
+        }
+    }
+
     /// Only a word on its own number ends those.
     pub(super) fn is_of_pay(self) -> bool {
         matches!(self, Self::WentThroughPay | Self::RestOfARun(_))
@@ -112,8 +123,8 @@ impl Doubt {
 
 impl Row {
     pub(crate) fn doubt(&mut self, doubt: Doubt) {
-        self.doubts.retain(|other| discriminant(other) != discriminant(&doubt));
-        self.doubts.insert(doubt);
+        let earlier = self.doubts.extract_if(.., |other| discriminant(other) == discriminant(&doubt)).next();
+        self.doubts.insert(earlier.map_or(doubt, |it| doubt.with(it)));
     }
 
     /// A person's word ends these doubts.

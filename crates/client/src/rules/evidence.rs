@@ -46,10 +46,18 @@ impl Stop {
     }
 
     fn merged(self, other: Self) -> Self {
+        let (later, earlier) = if other.day >= self.day { (other, self) } else { (self, other) };
+        let doubt = match (earlier.doubt, later.doubt) {
+            (Doubt::Payment { is_on_account: true, .. }, Doubt::Unread(day)) => {
+                Doubt::Payment { day, cents: None, is_on_account: true }
+            }
+            (earlier, later) => later.with(earlier),
+        };
         Self {
+            doubt,
+            day: later.day,
             came_ms: self.came_ms.max(other.came_ms),
             is_answered: self.is_answered && other.is_answered,
-            ..if other.day >= self.day { other } else { self }
         }
     }
 
@@ -126,7 +134,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
         let doubt = match evidence.kind {
             EvidenceKind::Note => Doubt::Note { day, cents: evidence.cents },
             EvidenceKind::Payment | EvidenceKind::PassedOver => {
-                let is_on_account = evidence.partner.is_some() && named(sheet, evidence).next().is_none();
+                let is_on_account = note_if_on_account(sheet, evidence, day);
                 Doubt::Payment { day, cents: evidence.cents, is_on_account }
             }
             EvidenceKind::Unread | EvidenceKind::Unexplained => Doubt::Unread(day),
@@ -159,6 +167,18 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
             row.doubt(Doubt::UnclearRow);
         }
     }
+}
+
+/// Whether a payment is with a known firm, and names none of its invoices. It then [counts](Row::on_account_cents) for each.
+fn note_if_on_account(sheet: &mut Sheet, evidence: &Evidence, day: Day) -> bool {
+    let unnamed = evidence.partner.zip(evidence.cents).filter(|_| named(sheet, evidence).next().is_none());
+    let Some((partner, cents)) = unnamed else { return false };
+    for (_, row) in sheet.rows.range_mut(Key { side: evidence.side, partner, number: 0 }.numbers()) {
+        if row.lone_einvoice().is_some() && row.invoice.is_some() && row.issued() <= Some(day) {
+            row.on_account_cents = row.on_account_cents.saturating_add(cents);
+        }
+    }
+    true
 }
 
 /// The rows of a list with new contents are judged anew, and so is whatever has just come.

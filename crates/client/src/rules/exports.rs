@@ -224,11 +224,14 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> Vec<K
             // A confirmation may have said that this row shows more runs than the others.
             let confirmed = row.exported.map(|old| old.basis.min(row.agreed_through));
             let basis = file.basis.max(confirmed.filter(|_| files.booked.is_none()).unwrap_or_default());
-            if Some(basis) < confirmed {
-                row.agreed_through = basis;
+            // A word on one amount does not say whether another shows a booking.
+            let has_moved = row.exported.is_some_and(|old| old.cents != invoice.amount_cents);
+            if Some(basis) < confirmed || (has_moved && files.booked.is_none()) {
+                row.agreed_through = row.agreed_through.min(basis);
             }
             row.exported = Some(Exported { cents: invoice.amount_cents, basis, file: source });
             row.invoice = Some(invoice);
+            row.on_account_cents = 0;
             row.dated = row.dated.filter(|_| row.is_confirmed).max(Some(file.date.day));
             row.seen = row.seen.max(file.date.day);
             open.push(key);

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use gridlock_book::{Day, Side};
 
 use super::{
-    Barred, Closed, Confirmation, Doubt, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet, Trace,
-    Which, offer, parse_day,
+    Barred, Closed, Confirmation, Doubt, Event, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet,
+    Trace, Which, offer, parse_day,
 };
 
 /// For so many days after a doubt was open, an undo for many invoices means no more than to answer that.
@@ -124,7 +124,7 @@ impl Sheet {
         let is_asked = |key: &Key, row: &Row| {
             let hold = offered.get(key).and_then(|it| it.held_back).filter(|it| it.reason.is_confirmable());
             hold.is_some_and(|it| {
-                !it.needs_open() && !row.has_risen() && !row.lacks_marks && row.dated.is_some()
+                !it.needs_open && !row.has_risen() && !row.lacks_marks && row.dated.is_some()
             })
         };
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
@@ -186,13 +186,14 @@ impl Sheet {
         let lifted = BTreeSet::from_iter(marked.iter().filter(|_| which.is_by_number()).map(Trace::of));
         self.traces.retain(|it| !lifted.contains(it));
         self.wait_for_newer_files(&marked, given_ms);
-        self.record_the_reopened(keys.iter().copied(), facts.now.day);
+        let event = if which.is_by_number() { Event::Undone } else { Event::Reopened };
+        self.record_the_reopened(keys.iter().copied(), event, facts.now.day);
         let is_one_number = matches!(which, Which::With { number: Some(_), .. });
         Ok(if is_one_number { keys.len().min(1) } else { keys.len() })
     }
 
     pub(super) fn confirm(&mut self, confirmation: &Confirmation, given_ms: u64, facts: &Facts) -> Outcome {
-        let Confirmation { open_cents, after, revision, is_for_all } = confirmation;
+        let Confirmation { open_cents, after, revision, is_for_all, has_amounts } = confirmation;
         let is_listed = |(key, _): &(Key, u64)| self.rows.get(key).is_some_and(|row| row.invoice.is_some());
         if *revision != self.revision || *after > facts.published || !open_cents.iter().all(is_listed) {
             return Err(Rejection::Outdated);
@@ -202,10 +203,19 @@ impl Sheet {
         if open_cents.iter().any(|(key, cents)| *cents > self.rows[key].most_open_cents(key, facts)) {
             return Err(Rejection::MoreThanStated);
         }
+        for (key, cents) in &open_cents {
+            if let Some(left) = self.left_by_runs(key, &self.rows[key]).filter(|it| it.cents < *cents) {
+                return Err(Rejection::InPaymentRun(left));
+            }
+        }
         let days_ago = (facts.now.ms - given_ms) / DAY_MS;
         let day = Day(facts.now.day.0.saturating_sub(days_ago.try_into().unwrap_or(u16::MAX)));
         for &(key, cents) in &open_cents {
-            let was_withdrawn = self.rows[&key].is_withdrawn;
+            let row = self.row(key);
+            let was_withdrawn = row.is_withdrawn;
+            if *has_amounts {
+                row.on_account_cents = 0;
+            }
             self.vouch(key, cents, Moment { day, ms: given_ms }, facts);
             // A withdrawal marks both sides.
             if let Some(other) =
@@ -220,7 +230,7 @@ impl Sheet {
             row.lacks_marks = row.line(key, facts).is_none_or(|it| it > 0);
         }
         self.doubt_ended_on = [facts.now.day; 2];
-        self.record_the_reopened(open_cents.iter().map(|it| it.0), facts.now.day);
+        self.record_the_reopened(open_cents.iter().map(|it| it.0), Event::Reopened, facts.now.day);
         Ok(open_cents.len())
     }
 

@@ -77,7 +77,7 @@ pub use self::{
     paying::{Bill, Figure, NoFigure, Paid, Paying, Transfer, Way},
     payment_runs::{NoTransfers, PaymentRun, Transfers},
     quoted::Quoted,
-    record::{Entry, EntryId, Event, PaidBill, Record},
+    record::{Entry, EntryId, Event, LeftByRuns, PaidBill, Record},
     seen::Seen,
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Means, Peak, Row, Scope, Sheet},
     taken_credits::{Credited, NetTransfer, TakenCredit},

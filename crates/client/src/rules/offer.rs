@@ -58,13 +58,14 @@ pub struct Hold {
     pub run: RunId,
     /// The weightiest of its doubts, whatever the reason is.
     pub doubt: Option<Doubt>,
+    /// Only a confirmation with an amount lifts it, for this reason or for any lighter one.
+    pub needs_open: bool,
 }
 
 impl Hold {
-    /// Whether only a confirmation with an amount lifts it.
-    pub fn needs_open(self) -> bool {
-        matches!(self.reason, Reason::Credited | Reason::PartlySettled | Reason::MayBeBooked)
-            || self.doubt.is_some_and(Doubt::needs_open)
+    /// One that has nothing else behind it.
+    pub fn new(reason: Reason, run: RunId) -> Self {
+        Self { reason, run, doubt: None, needs_open: false }
     }
 }
 
@@ -222,7 +223,7 @@ impl<'a> Reckoning<'a> {
     fn offer_line(&self, key: &Key, row: &Row) -> Offered {
         let Verdict { line_cents, left_cents, hold, .. } = self.verdicts.on(key, row);
         let last_day = self.sheet.choices.last_day(row);
-        let because = |reason| Hold { reason, run: RunId(0), doubt: hold.and_then(|it| it.doubt) };
+        let because = |reason| Hold { reason, run: RunId(0), ..hold.unwrap_or(Hold::new(reason, RunId(0))) };
         let hold = match hold {
             _ if row.paid.is_some() && !row.waits_as_a_rest() => because(Reason::Paid),
             Some(hold) => hold,
@@ -287,7 +288,7 @@ impl<'a> Reckoning<'a> {
             smallest.inspect(|&it| offers.swap(0, it));
             for (line, _, offered) in &mut offers {
                 if shortfall > 0 && offered.cents > 0 {
-                    let held_back = Some(Hold { reason: Reason::Shortfall, run, doubt: None });
+                    let held_back = Some(Hold::new(Reason::Shortfall, run));
                     *offered = Offered { cents: 0, last_day: Day(0), held_back, ..*offered };
                     shortfall -= line.spare_cents.max(0);
                 }

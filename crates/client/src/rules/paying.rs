@@ -88,6 +88,13 @@ pub struct Transfer {
     pub rest_cents: u64,
 }
 
+impl Transfer {
+    /// What is still owed on its bill afterwards.
+    pub fn leaves_cents(self) -> u64 {
+        self.rest_cents.saturating_sub(self.credit_cents)
+    }
+}
+
 impl Row {
     /// Its part in a payment run.
     pub fn transfer(&self) -> Option<Transfer> {
@@ -165,7 +172,7 @@ pub enum NoFigure {
     #[error("it is in payment run {0}")]
     InPaymentRun(u32),
     /// The files have shown it as paid. For a payment run, also that it has had a figure.
-    #[error("it went through `pay` before, or your files have shown it as paid")]
+    #[error("it went through `pay` before, or your files have shown all or some of it as paid")]
     PaidBefore,
     /// It may be disputed.
     #[error("it is withdrawn")]
@@ -424,13 +431,11 @@ impl<'a> Reckoning<'a> {
             let is_news = outdated_cents.is_some() || !self.have_left.contains(&Trace::of(&key));
             return match bill.cents.is_some_and(|it| word < Word::Amount && self.has_a_twin(key, it)) {
                 _ if !is_news => Err(NoFigure::PaidBefore),
-                true => {
-                    Err(NoFigure::HeldBack(Hold { reason: Reason::BilledAnew, run: RunId(0), doubt: None }))
-                }
+                true => Err(NoFigure::HeldBack(Hold::new(Reason::BilledAnew, RunId(0)))),
                 false => Ok(cents),
             };
         };
-        let listed = self.left_by_its_files(key, row);
+        let listed = row.left_if_booked(&key, booked, &self.verdicts);
         let note = row.credit_note().filter(|_| !self.are_net.contains(&key)).map_or(0, |it| it.1);
         match listed.saturating_sub(note) {
             most if cents > most => Err(NoFigure::AboveFiles(most)),
@@ -483,14 +488,6 @@ impl<'a> Reckoning<'a> {
         billed.get(&(key.account(), cents)).is_some_and(|other| *other != key)
     }
 
-    /// The most that they can have as open, if they show all the runs that are said to be booked.
-    fn left_by_its_files(&self, key: Key, row: &Row) -> u64 {
-        let exported = row
-            .exported
-            .map(|it| super::Exported { basis: it.basis.max(self.booked.unwrap_or_default()), ..it });
-        self.verdicts.on(&key, &Row { exported, ..row.clone() }).left_cents
-    }
-
     fn by_its_amount(&self, key: Key, row: Option<&Row>, cents: u64) -> Result<u64, NoFigure> {
         let Self { facts, booked, .. } = *self;
         let basis = booked.unwrap_or_default();
@@ -525,20 +522,41 @@ impl<'a> Reckoning<'a> {
             return Err(NoFigure::SetOffElsewhere(run));
         }
         // A list that has fallen shows a payment or a booking. Only the firm knows which.
-        let (line, basis) = match (row.fails_to_add_up(&key, facts), row.exported) {
-            (doubt @ Some(Doubt::NotItsRemainder { run, left_cents }), Some(listed))
-                if listed.cents <= left_cents =>
-            {
+        let (line, basis) = match self.may_be_booked(&key, row, line).zip(row.exported) {
+            Some(((run, left_cents), listed)) => {
                 let booked = booked.ok_or(NoFigure::SayWhatIsBooked(run))?;
-                if booked >= run && basis.min(sheet.said_booked()) < run && listed.cents < left_cents {
-                    return Err(NoFigure::HeldBack(Hold { reason: Reason::MayBeBooked, run, doubt }));
+                let exported = Some(super::Exported { basis: booked, ..listed });
+                let line = Row { exported, ..row.clone() }.line(&key, facts).unwrap_or(0);
+                let unsaid = facts.setoffs_after(basis.min(sheet.said_booked()), &key).first();
+                // The list may be from before that booking, and have fallen by a payment.
+                if unsaid.is_some_and(|it| it.run <= booked) && line < left_cents.into() {
+                    let doubt = Some(Doubt::NotItsRemainder { run, left_cents });
+                    let reason = Reason::MayBeBooked;
+                    return Err(NoFigure::HeldBack(Hold { reason, run, doubt, needs_open: true }));
                 }
-                (i128::from(listed.cents) - i128::from(facts.cents_after(booked, &key)), booked)
+                (line, booked)
             }
-            _ => (line, row.exported.map_or(RunId(0), |it| it.basis)),
+            None => (line, row.exported.map_or(RunId(0), |it| it.basis)),
         };
         let credit = sheet.credits.get(&key).copied().unwrap_or(0);
         self.within_its_remainder(key, u64::try_from(line - i128::from(credit)).unwrap_or(0), basis)
+    }
+
+    /// Its last setoff's run and remainder, if its list has fallen far enough to show one that is not known to be booked. A
+    /// person's word answers that only until the next list, unless that says what it shows.
+    fn may_be_booked(&self, key: &Key, row: &Row, line: i128) -> Option<(RunId, u64)> {
+        let listed = row.exported?;
+        let misfit = row.fails_to_add_up(key, self.facts);
+        if let Some(Doubt::NotItsRemainder { run, left_cents }) = misfit
+            && listed.cents <= left_cents
+        {
+            return Some((run, left_cents));
+        }
+        let unbooked = self.facts.setoffs_after(listed.basis, key);
+        let (first, last) = unbooked.first().zip(unbooked.last())?;
+        let is_said = self.sheet.inferred_after.is_none() || row.is_confirmed;
+        (!is_said && line + i128::from(first.cents) <= last.left_cents.into())
+            .then_some((last.run, last.left_cents))
     }
 
     /// The last run after `basis` with a setoff that may belong to this bill, and lies on another number or id.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Bill, Doubt, Event, Facts, Figure, Key, NoFigure, Outcome, Paying, Rejection, Row, Sheet, Transfer, Way,
-    parse_day,
+    parse_day, verdict::Verdicts,
 };
 
 /// So many can be repeated. The bills of earlier ones keep their marks.
@@ -113,17 +113,22 @@ impl Sheet {
             id: paying.ticket,
             ticket: paying.ticket,
         };
-        for (bill, cents) in paying.bills.iter().zip(figures.into_iter().flatten()) {
+        let verdicts = Verdicts::new(self, facts);
+        let open = Vec::from_iter(paying.bills.iter().map(|Bill { key, .. }| {
+            let row = &self.rows[key];
+            let line = row.line(key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
+            line.max(row.left_if_booked(key, paying.booked, &verdicts))
+        }));
+        for ((bill, cents), open_cents) in paying.bills.iter().zip(figures.into_iter().flatten()).zip(open) {
             let row = self.row(bill.key);
             // An amount that the firm gives has its credits already.
             let credit_cents =
                 row.credit_note().filter(|_| bill.cents.is_none()).map_or(0, |it| it.1.min(cents));
-            let line = row.line(&bill.key, facts).and_then(|it| u64::try_from(it).ok()).unwrap_or(0);
             let Some(paid) = &mut row.paid else { continue };
             paid.figure = Some(Figure { cents, open_cents: bill.cents, booked: paying.booked });
             if cents > 0 {
                 let cents = cents - credit_cents;
-                let rest_cents = line.saturating_sub(cents);
+                let rest_cents = open_cents.saturating_sub(cents);
                 paid.way = Way::InRun(Transfer { run: run.number, cents, credit_cents, rest_cents });
                 run.bills += 1;
             }

@@ -12,7 +12,7 @@ use gridlock_book::{Day, FirmTag};
 use gridlock_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Facts, Key, OtherTransfer, Outcome, Paying, PaymentRun, Sheet, Trace, Way};
+use super::{Doubt, Facts, Key, OtherTransfer, Outcome, Paying, PaymentRun, Row, Sheet, Trace, Way};
 
 /// An entry's place in the record, from 1, and a hash of it. After a restore two may have one place.
 pub type EntryId = (u32, u32);
@@ -32,8 +32,10 @@ pub enum Event {
     Documents(BTreeSet<(FirmTag, Vec<String>)>),
     /// Paid bills of which an earlier release has kept no more.
     Traces(Vec<Trace>),
-    /// A person has said what is open on these paid bills, or that they are not paid after all.
+    /// A person has said what is open on these paid bills.
     Reopened(Vec<Key>),
+    /// A person has said that these are not paid after all.
+    Undone(Vec<Key>),
 }
 
 /// One payment on a bill.
@@ -47,6 +49,15 @@ pub struct PaidBill {
     pub cents: Option<u64>,
     /// The supplier's account, if its payment file named it.
     pub account: Option<String>,
+}
+
+/// The most that is open on a bill beside the payment runs that have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeftByRuns {
+    /// The last of those.
+    pub run: u32,
+    /// How much.
+    pub cents: u64,
 }
 
 /// See the module.
@@ -70,6 +81,8 @@ pub struct Record {
 #[derive(Default)]
 struct Index {
     paid: HashSet<Trace>,
+    /// With each bill's date of issue.
+    left_by_runs: HashMap<Key, (Option<Day>, LeftByRuns)>,
     paid_to: HashMap<FirmTag, BTreeSet<String>>,
     documents: HashMap<FirmTag, HashSet<Vec<String>>>,
     gap: Option<Day>,
@@ -105,7 +118,7 @@ impl Record {
         let restricting = other.entries.iter().filter_map(|(&id, entry)| {
             let (day, mut event) = (**entry).clone();
             match &mut event {
-                Event::Cancelled(_) | Event::Reopened(_) => return None,
+                Event::Cancelled(_) | Event::Reopened(_) | Event::Undone(_) => return None,
                 Event::Paid { bills, .. } => {
                     bills.iter_mut().flat_map(|it| &mut it.account).for_each(String::clear)
                 }
@@ -157,7 +170,9 @@ impl Record {
         let mut paid = HashMap::<Key, u64>::new();
         for (day, event) in self.entries.values().map(|it| &**it) {
             match event {
-                Event::Reopened(keys) => keys.iter().for_each(|key| _ = paid.remove(key)),
+                Event::Reopened(keys) | Event::Undone(keys) => {
+                    keys.iter().for_each(|key| _ = paid.remove(key))
+                }
                 Event::Paid { run, bills, .. }
                     if Some(*day) > self.gap()
                         && run
@@ -181,6 +196,7 @@ impl Record {
                 index.paid.insert(Trace::of(key));
                 index.paid_to.entry(key.partner).or_default().extend(account.clone());
             }
+            let runs = HashSet::<_>::from_iter(self.payments().filter_map(|it| Some(it.1?.number)));
             let mut last = 0;
             for (&(place, _), entry) in &self.entries {
                 if place - last > 1 {
@@ -188,6 +204,16 @@ impl Record {
                 }
                 last = place;
                 match &entry.1 {
+                    Event::Paid { run: Some(run), bills, .. } if runs.contains(&run.number) => {
+                        index.left_by_runs.extend(bills.iter().filter_map(|it| {
+                            let ((billed, issued), cents) = it.billed.zip(it.cents)?;
+                            Some((
+                                it.key,
+                                (issued, LeftByRuns { run: run.number, cents: billed.saturating_sub(cents) }),
+                            ))
+                        }));
+                    }
+                    Event::Undone(keys) => keys.iter().for_each(|key| _ = index.left_by_runs.remove(key)),
                     Event::Traces(traces) => index.paid.extend(traces),
                     Event::Documents(all) => all.iter().for_each(|(supplier, accounts)| {
                         index.documents.entry(*supplier).or_default().insert(accounts.clone());
@@ -250,6 +276,15 @@ impl Sheet {
         BTreeMap::from_iter(all.map(|run| (run.number, run))).into_values().collect()
     }
 
+    /// A run stands until it is cancelled, or its bill is undone. A number with another date is another debt.
+    pub(super) fn left_by_runs(&self, key: &Key, row: &Row) -> Option<LeftByRuns> {
+        let recorded = self.record.index().left_by_runs.get(key);
+        let own = row.transfer().map(|it| LeftByRuns { run: it.run, cents: it.leaves_cents() });
+        let is_another =
+            |issued: Option<Day>| issued.zip(row.issued()).is_some_and(|(paid, now)| paid != now);
+        own.or(recorded.map(|it| it.1)).filter(|_| !recorded.is_some_and(|it| is_another(it.0)))
+    }
+
     /// Adds a folder's entries. Some may be news to the book, as after a restore, and their bills then wait.
     pub(crate) fn complete_record(&mut self, entries: BTreeMap<EntryId, Entry>) {
         let cut = self.record.cut.map_or(0, |(place, _)| place);
@@ -270,13 +305,18 @@ impl Sheet {
     }
 
     /// After a confirmation or an undo that has named these.
-    pub(super) fn record_the_reopened(&mut self, keys: impl IntoIterator<Item = Key>, today: Day) {
+    pub(super) fn record_the_reopened(
+        &mut self,
+        keys: impl IntoIterator<Item = Key>,
+        event: fn(Vec<Key>) -> Event,
+        today: Day,
+    ) {
         let is_reopened = |key: &Key| {
             self.record.has_paid(*key) && self.rows.get(key).is_some_and(|row| row.paid.is_none())
         };
         let keys = Vec::from_iter(keys.into_iter().filter(is_reopened));
         if !keys.is_empty() {
-            self.record.add(today, Event::Reopened(keys));
+            self.record.add(today, event(keys));
         }
     }
 

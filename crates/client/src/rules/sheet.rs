@@ -228,6 +228,9 @@ pub struct Row {
     pub recurs: bool,
     /// The amount and the date of issue of its e-invoice or its paid row, once that has gone.
     pub last_billed: Option<(u64, Option<Day>)>,
+    /// What its firm has been paid on account since a list or a person gave its amount. It is for the final check of a
+    /// payment file, and no rule goes by it.
+    pub on_account_cents: u64,
 }
 
 /// A bill that is not paid by a plain transfer may be paid when due whatever the firm does.

@@ -54,7 +54,7 @@ impl Row {
     fn may_be_paid_net(&self, key: &Key, facts: &Facts) -> bool {
         let by_hand = self.paid.and_then(|it| it.figure).filter(|it| it.open_cents.is_some());
         let falls_short = || by_hand.is_some_and(|it| self.line(key, facts) > Some(it.cents.into()));
-        self.is_in_files() && self.transfer().map_or_else(falls_short, |it| it.rest_cents > it.credit_cents)
+        self.is_in_files() && self.transfer().map_or_else(falls_short, |it| it.leaves_cents() > 0)
     }
 }
 

@@ -1,7 +1,8 @@
 //! A debt may be billed again under a new number, with no word of the old one. So a new invoice is in
 //! [doubt](super::Doubt) if it has a *twin*: another with its partner, side and amount, whose cancellation nothing would
 //! show. One that comes a month, a quarter or a year after its twin raises no doubt, and nor does an amount that is known to recur. Neither
-//! excuses one with the very date of a paid bill that has gone, or of one that only another kind of file has.
+//! excuses one with the very date of a twin that has gone, or that only another kind of file has. And a bill with the date
+//! of one that is paid already may be its correction, whatever its amount.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -46,8 +47,11 @@ impl Kind {
     }
 }
 
-/// By account and amount.
-pub(super) struct Twins(HashMap<(Key, u64), Alike>);
+pub(super) struct Twins {
+    /// By account and amount.
+    alike: HashMap<(Key, u64), Alike>,
+    dated_like_a_paid_one: Vec<Key>,
+}
 
 impl Twins {
     /// Call it before the files are read.
@@ -62,9 +66,16 @@ impl Twins {
                 alike.new.insert(key, parse_day(&invoice.issued));
             }
         }
+        let mut paid_dates = HashMap::new();
         for (key, (cents, issued)) in sheet.record.bills().filter_map(|it| Some((it.key, it.billed?))) {
             all.entry((key.account(), cents)).and_modify(|alike| alike.earlier.extend([(key, issued)]));
+            paid_dates.extend(issued.map(|day| ((key.account(), day), key)));
         }
+        let is_like_a_paid_one = |&(key, issued): &(&Key, &Option<Day>)| {
+            issued.and_then(|day| paid_dates.get(&(key.account(), day))).is_some_and(|paid| paid != key)
+        };
+        let dated_like_a_paid_one =
+            all.values().flat_map(|it| &it.new).filter(is_like_a_paid_one).map(|it| *it.0).collect();
         for (key, setoffs) in &facts.setoffs {
             let Some(first) = setoffs.first() else { continue };
             if let Some(alike) = all.get_mut(&(key.account(), first.cents.saturating_add(first.left_cents))) {
@@ -79,13 +90,14 @@ impl Twins {
             }
         }
         all.retain(|_, alike| alike.earlier.len() + alike.new.len() > 1);
-        Self(all)
+        Self { alike: all, dated_like_a_paid_one }
     }
 
     /// Call it afterwards.
     pub fn raise_doubts(self, sheet: &mut Sheet, facts: &Facts) {
+        self.dated_like_a_paid_one.into_iter().for_each(|key| sheet.row(key).doubt(Doubt::BilledAnew));
         let recurring = HashSet::<_>::from_iter(sheet.recurring.iter().copied());
-        for ((account, cents), Alike { new, earlier }) in self.0 {
+        for ((account, cents), Alike { new, earlier }) in self.alike {
             let mut twins = Vec::from_iter(earlier.iter().chain(&new).map(|(&key, &issued)| (key, issued)));
             twins.retain(|(key, _)| is_a_twin(sheet, key, facts));
             let kind_of = |key: &Key| sheet.rows.get(key).map_or(Kind::Gone, Kind::of);

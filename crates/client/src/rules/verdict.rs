@@ -6,7 +6,9 @@ use std::collections::HashMap;
 use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_protocol::RunId;
 
-use super::{Closed, Doubt, EInvoice, Facts, Hold, Key, OFFER_DAYS, Reason, Row, Sheet, parse_day};
+use super::{
+    Closed, Doubt, EInvoice, Exported, Facts, Hold, Key, OFFER_DAYS, Reason, Row, Sheet, Transfer, parse_day,
+};
 
 /// What a firm says of an invoice beside its files, the weakest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,7 +76,8 @@ impl<'a> Verdicts<'a> {
         let doubts =
             || row.doubts.iter().copied().chain(beside.map(|_| Doubt::Beside)).filter(matters).chain(misfit);
         let doubt = doubts().min_by_key(|&it| (!it.needs_open(), it));
-        let may_be_a_part = |it| matches!(it, Doubt::Payment { day, cents: Some(cents), is_on_account: true } if cents < left_cents && row.issued() <= Some(day));
+        let may_be_a_part =
+            |it| matches!(it, Doubt::Payment { day, is_on_account: true, .. } if row.issued() <= Some(day));
         let own_missing = row.exported.map_or(row.unknown_run(facts), |it| facts.missing_after(it.basis));
         let missing = own_missing.map(|it| it.run).or(self.missing[key.side as usize]);
         let closed = row.closed.map(|it| match it {
@@ -103,10 +106,15 @@ impl<'a> Verdicts<'a> {
             )),
         ];
         let grounds = || grounds.iter().flatten();
+        let is_of_its_amount =
+            |it| matches!(it, Reason::Credited | Reason::PartlySettled | Reason::MayBeBooked);
+        let needs_open = doubts().any(Doubt::needs_open)
+            || grounds().any(|it| is_of_its_amount(it.0))
+            || sheet.left_by_runs(key, row).is_some_and(|it| it.cents < left_cents);
         Verdict {
             line_cents,
             left_cents,
-            hold: grounds().next().map(|&(reason, run, _)| Hold { reason, run, doubt }),
+            hold: grounds().next().map(|&(reason, run, _)| Hold { reason, run, doubt, needs_open }),
             needs: grounds().map(|it| it.2).max().unwrap_or(Word::Bare),
         }
     }
@@ -161,20 +169,30 @@ impl Doubt {
 }
 
 impl Row {
+    /// The most that its files can have as open, if they show all the runs that are said to be `booked`.
+    pub(super) fn left_if_booked(&self, key: &Key, booked: Option<RunId>, verdicts: &Verdicts) -> u64 {
+        let exported =
+            self.exported.map(|it| Exported { basis: it.basis.max(booked.unwrap_or_default()), ..it });
+        verdicts.on(key, &Self { exported, ..self.clone() }).left_cents
+    }
+
     /// Whether all of it is known to be paid or credited, or to be on its way. A run by the day names every other bill.
+    ///
+    /// What a list has as open may be net of any payment or note. So none is weighed against that: a run has said what it
+    /// leaves, and evidence settles only an e-invoice.
     pub fn is_settled(&self, key: &Key, facts: &Facts) -> bool {
-        let by_hand = self.paid.and_then(|it| it.figure).map(|it| it.cents);
-        let sent = self.transfer().map(|it| it.cents + it.credit_cents).or(by_hand);
         let listed = self.line(key, facts).unwrap_or(0);
         let left = facts.last_setoff(None, key).map_or(listed, |it| listed.min(it.left_cents.into()));
+        let by_hand = self.paid.and_then(|it| it.figure).map(|it| it.cents);
+        let by_a_run = |it: Transfer| if it.leaves_cents() > 0 { 0 } else { it.cents + it.credit_cents };
+        let is_covered = self.transfer().map(by_a_run).or(by_hand).is_some_and(|it| i128::from(it) >= left);
+        let is_closed = matches!(self.closed, Some(Closed::Paid | Closed::Credited { is_whole: true }));
         // Its number may be in use again.
         let is_as_before = |last| {
             let is_its_einvoice = |it: EInvoice| it.was_exported || Some(last) == self.billed();
             self.lone_einvoice().is_some_and(is_its_einvoice)
         };
         let is_the_same = !self.has_risen() && self.last_billed.is_none_or(is_as_before);
-        let is_covered = sent.is_some_and(|it| i128::from(it) >= left) && !self.waits_as_a_rest();
-        is_the_same
-            && (is_covered || matches!(self.closed, Some(Closed::Paid | Closed::Credited { is_whole: true })))
+        is_the_same && (is_covered || (is_closed && self.exported.is_none_or(|it| it.cents == 0)))
     }
 }
