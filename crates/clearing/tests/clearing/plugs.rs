@@ -1,5 +1,5 @@
 //! One-way nets whose amounts rise and fall. If their flows start above what can circulate, their narrow stretches fill
-//! before their prices slope, and drain too slowly. See `journal/interior-point/a-low-start.md`.
+//! before their prices slope, and drain too slowly. See `journal/interior-point/a-start-that-follows-the-amounts.md`.
 
 use fastrand::Rng;
 use gridlock_economies::generate::{Kind, Recipe};
@@ -38,13 +38,13 @@ fn a_plug_of_1000_colluders_leaves_honest_firms_99_per_cent() {
     }
 }
 
-/// The least share of the optimum in two draws of an honest supply chain of 2,000 firms, in which harvests are a thousand
-/// times the lean months, and little is owed back.
-fn share_of_a_seasonal_chain(lean_cents: u64) -> f64 {
+/// The least share of the optimum in two draws of an honest supply chain, in which harvests are a thousand times the
+/// lean months, and little is owed back.
+fn share_of_a_seasonal_chain(firms: u32, lean_cents: u64) -> f64 {
     let share = |seed| {
         let mut random = Rng::with_seed(seed);
-        let mut debts = waves(0, 2000, lean_cents << 10, 10.0, &mut random);
-        debts.extend([(); 3].map(|()| (random.u32(1990..2000), random.u32(..10), lean_cents)));
+        let mut debts = waves(0, firms, lean_cents << 10, 10.0, &mut random);
+        debts.extend([(); 3].map(|()| (random.u32(firms - 10..firms), random.u32(..10), lean_cents)));
         let row = |(from, to, cents): (_, _, u64)| Row::new(from, to, random.u64(cents / 2..3 * cents / 2));
         let rows = Vec::from_iter(debts.into_iter().map(row));
         let [best, cleared] =
@@ -55,14 +55,19 @@ fn share_of_a_seasonal_chain(lean_cents: u64) -> f64 {
 }
 
 #[test]
-fn a_seasonal_chain_of_large_debts_is_cleared() {
-    let share = share_of_a_seasonal_chain(64 * USUAL_CENTS);
-    assert!(share >= 0.999, "it clears {share}");
+fn a_seasonal_chain_is_cleared_at_every_scale_of_amounts() {
+    for lean_cents in
+        [USUAL_CENTS / 4096, USUAL_CENTS / 64, USUAL_CENTS, 64 * USUAL_CENTS, 4096 * USUAL_CENTS]
+    {
+        let share = share_of_a_seasonal_chain(2000, lean_cents);
+        assert!(share >= 0.999, "it clears {share} with lean months of {lean_cents} cents");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug: a seasonal chain")]
-fn so_is_one_of_small_debts() {
-    let share = share_of_a_seasonal_chain(USUAL_CENTS / 64);
-    assert!(share >= 0.999, "known bug: a seasonal chain of small debts clears {share}");
+fn so_is_a_longer_one_on_the_schedule_of_a_large_night() {
+    for lean_cents in [USUAL_CENTS / 4096, USUAL_CENTS / 64] {
+        let share = share_of_a_seasonal_chain(8000, lean_cents);
+        assert!(share >= 0.999, "it clears {share} with lean months of {lean_cents} cents");
+    }
 }
