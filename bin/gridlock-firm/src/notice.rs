@@ -19,6 +19,8 @@ use crate::failure::Failure;
 
 const TITLE: &str = "NOTICE OF SETOFF";
 const PROOF: &str = "----- Proof -----";
+const UNKNOWN_OPERATORS: &str = "this notice is not proved, and may be true or false: it claims operators whom this copy of \
+                                 the charter does not know. Fetch your statements or get a current copy, and check it again";
 const UNCONFIRMED: &str = "\n\nThe servers know an invoice only by its reference, a short hash of its number. Whoever \
                            chose a number may have prepared a second with that reference. The other firm can confirm the \
                            numbers, by checking this notice once it has its own statement of the run.";
@@ -102,14 +104,15 @@ impl VerifiedNotice {
             let notice = proof.and_then(|proof| decode(&proof).ok()).context(
                 "its proof is damaged, or there is text below it. Remove any such text, and check it again",
             )?;
-            let mut verified =
-                Self::new(charter, &notice).context(match notice.former_signers(charter).len() {
+            let mut verified = Self::new(charter, &notice).map_err(|error| {
+                if notice.attested.epoch > charter.epoch() {
+                    return Failure::new("charter_too_old", UNKNOWN_OPERATORS).into();
+                }
+                error.context(match notice.former_signers(charter).len() {
                     0 => "its proof does not hold under this charter",
-                    _ if notice.attested.epoch > charter.epoch() => {
-                        "it claims operators whom this copy of the charter does not know. Try a current one"
-                    }
                     _ => "some of its signers have been replaced, and it is not proved without them",
-                })?;
+                })
+            })?;
             ensure!(
                 verified.words().split_whitespace().eq(words.split_whitespace()),
                 "its words are not what it proves"
@@ -117,7 +120,7 @@ impl VerifiedNotice {
             verified.invoices.iter_mut().for_each(|line| line.number = None);
             Ok(verified)
         };
-        read().map_err(not_genuine)
+        read().map_err(|error: anyhow::Error| if error.is::<Failure>() { error } else { not_genuine(error) })
     }
 
     /// Compares its numbers with the statement of `firm`, if it is to that firm and the statement is here. Whoever issued

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BookId, Charter, Digest, FirmId, Invalid, MerklePath, MerkleTree, Publication, QUORUM, RunId, Signable,
-    Signature, WITNESSES,
+    Signature, Terms, WITNESSES,
 };
 
 const AMOUNT_BYTES: usize = AMOUNT_BITS / 8;
@@ -217,10 +217,11 @@ impl Notice {
         if roots.len() != signatures.len() {
             return Err(Invalid::Contents);
         }
+        let terms = self.attesters(charter).ok_or(Invalid::NotAnOperator)?;
         for ((server, signature), &root) in signatures.iter().zip(&roots) {
             let attestation =
                 Attestation { firm: self.from.tag(), run: self.run, dateline: &self.dateline, epoch, root };
-            attestation.verify(charter, *server, signature)?;
+            terms.operators[server.index()].key.verify(charter.id(), &attestation, signature)?;
         }
         let got = signatures.len() - self.former_signers(charter).len();
         if got < QUORUM {
@@ -243,11 +244,17 @@ impl Notice {
 
     /// The signers whose operators have since been replaced. Their keys may have leaked, so they do not count.
     pub fn former_signers(&self, charter: &Charter) -> Vec<ServerId> {
-        let then = charter.attesters_of(self.run, self.attested.epoch);
+        let then = self.attesters(charter);
         let is_former = |server: &ServerId| {
             then.is_none_or(|terms| terms.operators[server.index()].key != charter.operator(*server).key)
         };
         self.attested.signatures.iter().map(|&(server, _)| server).filter(is_former).collect()
+    }
+
+    /// For an epoch that this copy has not heard of they are its latest operators, whom a restore keeps. That gives a forger
+    /// nothing, since whoever holds five of their keys could as well sign for the copy's own last epoch.
+    fn attesters<'a>(&self, charter: &'a Charter) -> Option<&'a Terms> {
+        charter.attesters_of(self.run, self.attested.epoch.min(charter.epoch()))
     }
 
     fn read(&self, side: Side, number: &str, mut line: &[u8]) -> Option<ProvedLine> {

@@ -202,6 +202,26 @@ fn a_lost_setoff_that_only_one_partner_knows_is_not_made_again_and_the_other_get
 }
 
 #[test]
+fn a_notice_from_after_a_restore_holds_for_a_reader_who_has_not_heard_of_that() {
+    let a = Desk::new().with_a_sale();
+    a.send("1=10");
+    a.night("1=4");
+    a.run("status");
+    a.write("before.toml", &a.read("charter.toml"));
+    a.cooperative.restore_from(&a.cooperative.back_up());
+    a.attempt("status");
+    a.run("notice --counterparty B --run 1 --out notice.txt");
+    assert_eq!(a.run("verify-notice notice.txt --charter before.toml")["invoices"][0]["setoff_cents"], 400);
+
+    // To that reader a false proof looks like one by new operators.
+    let text = a.read("notice.txt");
+    let (most, last) = text.trim_end().split_at(text.trim_end().len() - 1);
+    a.write("notice.txt", &format!("{most}{}\n", if last == "0" { 1 } else { 0 }));
+    assert_eq!(a.error_of("verify-notice notice.txt --charter before.toml"), "charter_too_old");
+    assert_eq!(a.error_of("verify-notice notice.txt"), "bad_notice");
+}
+
+#[test]
 fn whichever_command_has_fetched_a_lost_run_it_can_be_given_notice_of() {
     for line in [
         "pay --counterparty B --number 2",

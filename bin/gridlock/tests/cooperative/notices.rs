@@ -273,7 +273,11 @@ fn a_statement_has_its_own_notice_after_a_signer_is_replaced() {
     workdir.run(&format!("charter update {CHARTER}")).unwrap();
     let notice = workdir.notice("A", "b", 1);
     let by_the_old = workdir.run("firm verify-notice --charter old.toml notice.txt");
-    assert!(by_the_old.unwrap_err().contains("Try a current one"));
+    assert_eq!(
+        by_the_old.unwrap()["invoices"],
+        notice["invoices"],
+        "the newcomer has not signed, and five others have"
+    );
     assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
 }
 
