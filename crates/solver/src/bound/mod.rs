@@ -87,8 +87,12 @@ impl Bound<'_, '_, '_> {
                 with_left(left - count)
             }
             BoundStage::Evaluate => {
-                let (capacity, price) = (state.take(CAPACITY, flow.span()), Prices::finish(state, graph));
-                let bound = evaluate(machine, graph, &capacity, &price)?;
+                let (capacity, found) = (state.take(CAPACITY, flow.span()), Prices::finish(state, graph));
+                let mut bound = evaluate(machine, graph, &capacity, &found)?;
+                // The search sees an account only to a 512th of its capacity, so beside giants it can spoil a good guess.
+                if iterations > 0 {
+                    bound = bound.min(&evaluate(machine, graph, &capacity, &price)?);
+                }
                 return state.put(machine, &[UPPER_BOUND.with(&bound)]).map(|()| None);
             }
         }))
