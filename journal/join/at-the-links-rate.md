@@ -6,8 +6,8 @@
 
 **The question for five real machines.** Where do the links idle in these two phases, and what does each remedy gain? One machine cannot say, since it has no links of its own.
 
-**The answer.** Shuffles were the slowest part, and they were slow because they used few links at a time. A deal now takes 2.7 s for 5.0, and a mix 1.9 s for 3.5.
-**The aim was missed:** the join sends about 165 MB/s, and the splitting about 155. [What stands in the way](#what-stands-in-the-way) is mostly the sorts.
+**The answer.** Shuffles were the slowest part, and they were slow because they used few links at a time. A deal now takes about 3.2 s for 5.0, and a mix 1.8 s for 3.5.
+**The aim was missed:** the bench's whole join sends 130 MB/s for 110, and a whole round of splitting 155 for 134. [What stands in the way](#what-stands-in-the-way) is mostly the sorts.
 
 Times are from `solver_bench --firms 400000 --from join` and `--from splitting`, without checkpoints, on five virtual machines of 8 cores on shared hosts. [A script](at-the-links-rate/trace.patch) put timers around thirty functions of the
 thread that drives the circuit, and switches around each change. The same step varied by a fifth within minutes, so only figures in one row compare.
@@ -39,6 +39,7 @@ A *deal* and a *mix* are the steps of [a long shuffle](../../docs/long-shuffles.
 | **Six lineups of heirs and kings** | 4.97 to 4.43 | 3.52 to 2.98 | Nothing shown in the descent. With one connection a pair, a mix went from 3.9 to 2.9. |
 | **Tags go ahead** | 4.43 to 3.94 | 2.98 to 2.57 | A round of a mend: 2.96 to 2.85, within the noise. A round of splitting: about 1 s of 25. |
 | **Batches of two columns, for eight** | 4.2 to 3.6 | 2.68 to 2.19 | Four columns gave 3.9 and 2.50. Without tags ahead, a mix went from 3.45 to 3.13. |
+| **Six workers carry the tags, for four** | 3.33 to 3.24 | 2.42 to 1.80 | |
 | **Freed pages are kept,** one run each | 4.02 to 2.73 | 2.32 to 1.91 | A level of the sort: 2.38 to 2.07 |
 | **The buckets are not pooled** | | | 7 s on one core, and 1.06 GB less to seal |
 | **Tables are sealed without a copy** | | | 0.45 s for 552 MB. We did not time the waits that it ends. |
@@ -47,7 +48,7 @@ A *deal* and a *mix* are the steps of [a long shuffle](../../docs/long-shuffles.
 [A search](at-the-links-rate/lineups.patch) picked six for each direction, among those in which few members send two shares at once. The busiest link carries one share a pass for two.
 Without that restriction it would carry 0.83, but a lone pass would be slower on a thin link.
 
-**Tags ahead.** The tags and the probe are 128 of a deal's 303 columns. They depend on nothing, so four workers now carry them beside the table of the shuffle before. That also loads other members, since each route's path is turned by one.
+**Tags ahead.** The tags and the probe are 128 of a deal's 303 columns. They depend on nothing, so six of the twelve workers now carry them beside the table of the shuffle before. That also loads other members, since each route's path is turned by one.
 [The argument](../../docs/exchange.md#tags-that-go-ahead) was reviewed by another model.
 
 **Narrow batches.** A dozen passes of eight columns left together and moved in step, and at each stage only three members send. More and smaller passes spread over all stages.
@@ -58,7 +59,8 @@ The bench kept all, and peaked at 10.0 GiB for 6.6. A real member has more resid
 **Checkpoints.** The circuit waited for any checkpoint of over 256 MiB, since the copies of its parts took three times as much. An interval of the join lasts 15 s, so that was most of its checkpoints, and not only the three that we had counted.
 A table is now shared with the sealer, and the circuit waits only if blobs and copies take over 1 GiB. It still waits for every checkpoint after the next step, so that no liar can hold one back.
 
-In a real night with several connections, lineups, tags ahead and no pooling, but before the other three changes, the join took 185 s. That was on other machines than the 360 s.
+The bench's whole join took 172 s for 203, once each and 45 minutes apart, with all but the six workers. The hosts were slower by then: the same picking of rows took 20 s for 13, though some of that may be the buckets' doing.
+A whole round of splitting takes 23 s for 26. In a real night with several connections, lineups, tags ahead and no pooling, but before the other changes, the join took 185 s. That was on other machines than the 360 s.
 
 ## What failed
 

@@ -98,10 +98,10 @@ fn a_lie_in_any_message_that_goes_ahead_is_caught_before_the_table_is_opened() {
         member.open(&other[0])?;
         shuffled(me, member, ROWS)
     };
-    // The four last workers go ahead, and a pass sends one message with each tag on a link.
+    // The six last workers go ahead, and a pass sends one message with each tag on a link.
     let place = |message: &Message| (message.channel, message.from, message.to, message.tag);
     let places = Arc::new(Mutex::new(BTreeSet::new()));
-    let (sink, first_channel) = (places.clone(), 3 + Harness::new(1).tuning.workers - 4);
+    let (sink, first_channel) = (places.clone(), 3 + Harness::new(1).tuning.workers - 6);
     harness(move |message| {
         sink.lock()
             .unwrap()
@@ -131,11 +131,11 @@ fn a_two_faced_king_is_caught_though_the_worker_that_heard_it_has_gone_ahead() {
         message.payload[0] ^=
             u8::from(is_an_answer && message.payload.len() == 8 * 5 && message.to == victim);
     });
-    (harness.tuning.workers, harness.tuning.only_lineup) = (8, Some(0));
+    (harness.tuning.workers, harness.tuning.only_lineup) = (12, Some(0));
     let outcomes = harness.run(|_, member| {
         let route = member.random_route(ROWS)?;
         let batch = |width| ColumnBatch::new(route, vec![Column::zeros(PLANES, ROWS); width]);
-        member.exchange(Vec::from([1, 1, 1, 1, 1, 1, 1, 5].map(batch)))?;
+        member.exchange(Vec::from([1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 5].map(batch)))?;
         member.expect_shuffles(&[ROWS])?;
         member.open(&Column::zeros(PLANES, 1))
     });

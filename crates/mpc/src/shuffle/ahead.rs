@@ -15,8 +15,11 @@ use super::worker::ShuffleWorker;
 use crate::Fault;
 use crate::party::Transcripts;
 
-/// As few as keep the links busy. At least as many stay for all other passes.
-const WORKERS: usize = 4;
+/// How many workers go ahead. At least as many stay for all other passes. The tags of a one-way route are half of all that
+/// travels meanwhile, but those of two-way routes leave beside the many narrow passes of the solver.
+fn workers_for(ways: Ways) -> usize {
+    if ways == Ways::Forward { 6 } else { 4 }
+}
 
 /// Some routes of one kind whose set-up is under way, or done and not yet taken over.
 pub struct Ahead {
@@ -47,12 +50,13 @@ impl Exchanges {
         self.take_over()?;
         self.ready.retain(|ready| ready.is_for(&cut, ways));
         let missing = count.saturating_sub(self.ready.len());
-        if missing == 0 || self.workers.len() < 2 * WORKERS || cut.rows() <= self.party().tuning.short_rows {
+        let lent = workers_for(ways);
+        if missing == 0 || self.workers.len() < 2 * lent || cut.rows() <= self.party().tuning.short_rows {
             self.plan_ahead(missing as u32, &cut);
             return Ok(());
         }
         let all_hops = Vec::from_iter((0..missing).map(|_| self.next_hops(cut.clone())));
-        let mut workers = self.workers.split_off(self.workers.len() - WORKERS);
+        let mut workers = self.workers.split_off(self.workers.len() - lent);
         let transcripts = workers.iter().map(|worker| worker.party.pass_transcripts()).collect();
         let body = move || {
             workers.iter_mut().for_each(|worker| worker.is_ahead = true);
