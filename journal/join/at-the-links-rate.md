@@ -7,7 +7,7 @@
 **The question for five real machines.** Where do the links idle in these two phases, and what does each remedy gain? One machine cannot say, since it has no links of its own.
 
 **The answer.** Shuffles were the slowest part, and they were slow because they used few links at a time. A deal now takes about 3.2 s for 5.0, and a mix 1.8 s for 3.5.
-**The aim was missed:** the bench's whole join sends 130 MB/s for 110, and a whole round of splitting 155 for 134. [What stands in the way](#what-stands-in-the-way) is mostly the sorts.
+**The aim was missed:** the bench's whole join sends 130 MB/s for 110, and a whole round of splitting 150 for 134. [What stands in the way](#what-stands-in-the-way) is mostly the sorts.
 
 Times are from `solver_bench --firms 400000 --from join` and `--from splitting`, without checkpoints, on five virtual machines of 8 cores on shared hosts. [A script](at-the-links-rate/trace.patch) put timers around thirty functions of the
 thread that drives the circuit, and switches around each change. The same step varied by a fifth within minutes, so only figures in one row compare.
@@ -39,7 +39,7 @@ A *deal* and a *mix* are the steps of [a long shuffle](../../docs/long-shuffles.
 | **Six lineups of heirs and kings** | 4.97 to 4.43 | 3.52 to 2.98 | Nothing shown in the descent. With one connection a pair, a mix went from 3.9 to 2.9. |
 | **Tags go ahead** | 4.43 to 3.94 | 2.98 to 2.57 | A round of a mend: 2.96 to 2.85, within the noise. A round of splitting: about 1 s of 25. |
 | **Batches of two columns, for eight** | 4.2 to 3.6 | 2.68 to 2.19 | Four columns gave 3.9 and 2.50. Without tags ahead, a mix went from 3.45 to 3.13. |
-| **Six workers carry the tags, for four** | 3.33 to 3.24 | 2.42 to 1.80 | |
+| **Six workers carry the tags, for four** | 3.33 to 3.24 | 2.42 to 1.80 | Nothing in the splitting |
 | **Freed pages are kept,** one run each | 4.02 to 2.73 | 2.32 to 1.91 | A level of the sort: 2.38 to 2.07 |
 | **The buckets are not pooled** | | | 7 s on one core, and 1.06 GB less to seal |
 | **Tables are sealed without a copy** | | | 0.45 s for 552 MB. We did not time the waits that it ends. |
@@ -60,7 +60,7 @@ The bench kept all, and peaked at 10.0 GiB for 6.6. A real member has more resid
 A table is now shared with the sealer, and the circuit waits only if blobs and copies take over 1 GiB. It still waits for every checkpoint after the next step, so that no liar can hold one back.
 
 The bench's whole join took 172 s for 203, once each and 45 minutes apart, with all but the six workers. The hosts were slower by then: the same picking of rows took 20 s for 13, though some of that may be the buckets' doing.
-A whole round of splitting takes 23 s for 26. In a real night with several connections, lineups, tags ahead and no pooling, but before the other changes, the join took 185 s. That was on other machines than the 360 s.
+A whole round of splitting takes 24 s for 26 or 27, and the bench's peak after five rounds is 7.8 GiB for 6.9. In a real night with several connections, lineups, tags ahead and no pooling, but before the other changes, the join took 185 s. That was on other machines than the 360 s.
 
 ## What failed
 
@@ -78,7 +78,7 @@ They save its fold 2 s, and cost the sort 1.1 to 1.7: bulk lengthens every trip 
 
 ## What stands in the way
 
-- **The splitting's sort** is 10.7 s of a whole round's 23, at 120 MB/s. Each of its 30 levels sends 50 MB in a dozen layers for 0.23 s. Then it waits 0.07 s for the check, and takes 0.08 s to move and pick rows.
+- **The splitting's sort** is 10.7 s of a whole round's 24, at 120 MB/s. Each of its 30 levels sends 50 MB in a dozen layers for 0.23 s. Then it waits 0.07 s for the check, and takes 0.08 s to move and pick rows.
   Only a second stream could fill that: half of the buckets would be compared while the others' outcomes are checked and opened. That needs an opening in the background, as a checkpoint has. By calculation it gains 75 s in both sorts. We did not build it.
 - **Picking rows** is 35 s in all. Half of that is cache misses, which moving the table into its order every few levels would save.
 - **The busiest member of a shuffle** sends 3 bits where the mean is 2.6, whatever the lineup.
