@@ -20,7 +20,7 @@ Each has one page with the problem, the choice, what lost, and whether it still 
 | | [A fixed schedule, with a floor under it](guarantees/README.md) | 5 January | Stands |
 | The engine | [Firms exchange numbers along a secret permutation](exchanges/README.md) | 4 January | Stands |
 | | [Spend bytes to save trips](trips/README.md) | 10 January | Stands |
-| | [One send queue for each peer, most urgent first](links/README.md) | 5 January | Stands, with other pacing |
+| | [One send queue for each peer, most urgent first](links/README.md) | 5 January | Stands, with other pacing and several connections |
 | | [An operator may be several machines](shards/README.md) | 8 January | Stands, and misses its aim |
 | Runs and servers | [The committee that has wasted least sits](committees/README.md) | 8 January | Stands, and misses its aim |
 | | [Sealed checkpoints, and publication through the log](checkpoints/README.md) | 4 January | Stands |

@@ -13,7 +13,7 @@
 | More connections against loss | A layer waits for the one with the smallest window. |
 | Spinning cores, other buffers, a probe after the last packet | [No gain on five machines](keeping-the-links-busy.md#what-did-not-help) |
 
-**Today** the queue stands, but two details have turned. We first dropped the pacer, and now [pace links](pacing-every-link.md), except beside flights. And a connection has BBR [only while it loses packets](../trips/flights.md).
+**Today** the queue stands, but three details have turned. A large night has [eight connections to each peer](independent-streams.md). We first dropped the pacer, and now [pace links](pacing-every-link.md), except beside flights. And a connection has BBR [only while it loses packets](../trips/flights.md).
 On rented machines the slowest host sets the pace.
 
 ## The trials
@@ -24,5 +24,6 @@ On rented machines the slowest host sets the pace.
 - [Keeping links and cores busy together](keeping-the-links-busy.md)
 - [What a member does between its layers](between-the-layers.md)
 - [Pacing every link](pacing-every-link.md)
+- [Connections, and not independent streams](independent-streams.md)
 
-Code and data: [`keeping-the-links-busy/`](keeping-the-links-busy/), [`pacing-every-link/`](pacing-every-link/).
+Code and data: [`independent-streams/`](independent-streams/), [`keeping-the-links-busy/`](keeping-the-links-busy/), [`pacing-every-link/`](pacing-every-link/).

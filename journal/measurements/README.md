@@ -22,6 +22,7 @@ Each page's figures are those of the commit that it measured. [Performance](../.
 - [Nights on the final circuit](nights-on-the-final-circuit.md)
 - [The forecast against real nights](the-forecast-against-real-nights.md)
 - [A full-size night and a month end of 0.3.0](a-night-of-0.3.0.md)
+- [Two nights on eight connections](nights-on-eight-connections.md)
 
 ## The engine
 
