@@ -100,6 +100,15 @@ fn a_second_after_two_servers_crash_in_a_rush_saves_are_quick_again() {
     survives_the_crash_of_two_from(1);
 }
 
+/// With seven servers it takes 0.46 s. With five it takes 0.51, and 0.54 if a leader begins to wait afresh after a skipped view.
+#[test]
+fn two_absent_leaders_add_little_to_a_typical_save() {
+    let times = rush(100, 30, &[1, 4].map(|index| ServerId::ALL[index]));
+    let later = &times[100 * (CRASH_AFTER_S as usize + 2)..];
+    let mean = later.iter().sum::<Duration>() / later.len() as u32;
+    assert!(mean < Duration::from_millis(525), "{mean:?}");
+}
+
 #[test]
 #[ignore = "a long campaign"]
 fn so_they_are_whichever_two_crash_and_at_ten_times_the_rate() {

@@ -16,8 +16,8 @@ const IDLE_AFTER_BLOCKS: usize = 2;
 const BUSY_AFTER_BLOCKS: usize = 8;
 /// Entries wait for no others once they have this much payload, as those of some 10 books do.
 pub const FULL_BYTES: usize = 4 << 10;
-/// While firms keep overlapping they gather for so long even then, so that near servers make at most 20 views a second.
-pub const LEAST_GATHERING: Duration = Duration::from_millis(50);
+/// While firms keep overlapping they gather for so long even then, so that near servers make at most 20 blocks a second.
+const LEAST_GATHERING: Duration = Duration::from_millis(50);
 /// An entry's way to the leader takes about one part in so many of a vote, in which two messages are witnessed.
 const WAYS_A_VOTE: u32 = 5;
 /// The longest that they gather, unless the log is busy. Then they do for the leader's whole wait.
@@ -58,6 +58,16 @@ impl Pace {
     pub fn wait(&self, view: u64, now: SystemTime) -> Duration {
         let empty_blocks = self.blocks.range(..view).rev().take_while(|&(_, &is_empty)| is_empty).count();
         let wait = if empty_blocks >= IDLE_AFTER_BLOCKS { IDLE_WAIT } else { SHORT_WAIT };
+        self.left_of(wait, now)
+    }
+
+    /// How long a leader waits for more while firms overlap. Views that have failed count toward that too.
+    pub fn least_gathering(&self, now: SystemTime) -> Duration {
+        self.left_of(LEAST_GATHERING, now)
+    }
+
+    /// What is left of a `wait` that began with the last block.
+    fn left_of(&self, wait: Duration, now: SystemTime) -> Duration {
         (self.block_at.unwrap_or(now) + wait).duration_since(now).unwrap_or_default()
     }
 
@@ -93,6 +103,13 @@ mod tests {
             pace.note_block(view, is_empty, at(0));
         }
         assert_eq!(Vec::from_iter((0..10).filter(|&view| pace.wait(view, at(0)) > SHORT_WAIT)), [5, 6]);
+    }
+
+    #[test]
+    fn a_skipped_view_counts_toward_the_least_gathering() {
+        let mut pace = Pace::default();
+        pace.note_block(1, false, at(100));
+        assert_eq!([100, 130, 170].map(|ms| pace.least_gathering(at(ms)).as_millis()), [50, 20, 0]);
     }
 
     #[test]

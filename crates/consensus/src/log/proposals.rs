@@ -18,7 +18,7 @@ use super::epoch;
 use super::finality::Finality;
 use super::mempool::{Mempool, Pending};
 use super::messages::{BlockId, Gossip};
-use super::pace::{FULL_BYTES, LEAST_GATHERING, Pace};
+use super::pace::{FULL_BYTES, Pace};
 use super::progress::Progress;
 use crate::allowance::Allowances;
 
@@ -116,8 +116,8 @@ impl Proposals {
             has_entries = true;
             // Entries that were here as the view began have had the last one in which to gather.
             if do_overlap {
-                let least = self.env.platform.sleep(LEAST_GATHERING);
-                join(least, self.mempool.pending.when(is_full)).await;
+                let least = self.pace.lock().least_gathering(self.env.platform.now());
+                join(self.env.platform.sleep(least), self.mempool.pending.when(is_full)).await;
             } else if authors.is_empty() {
                 let batching = self.pace.lock().batching();
                 self.env.platform.within(batching, self.mempool.pending.when(is_full)).await;
@@ -132,8 +132,9 @@ impl Proposals {
     /// they wait a whole view. Our vote could not leave much sooner, since it queues behind the one that makes `parent` final.
     async fn wait_for_answers_to(&self, parent: BlockId) {
         self.progress.position.when(|position| position.tip.view >= parent.view).await;
+        // After a view that has failed, they have had some or all of their time.
         let wait = self.pace.lock().time_for_answers();
-        self.env.platform.sleep(wait).await;
+        self.env.platform.sleep(wait.saturating_sub(self.progress.stalled_for())).await;
     }
 
     /// The entries that follow `cursors` and that their authors can pay for, which it charges them.
