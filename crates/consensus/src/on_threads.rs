@@ -2,6 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::Arc;
 
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as threaded};
 use gridlock_platform::Platform;
@@ -24,7 +25,8 @@ pub fn run_on_threads<T>(
         .with_storage_directory(journal_dir);
     let run = || {
         threaded::Runner::new(config).start(async |runtime| {
-            let (platform, engine) = erase(&Retimed::new(runtime, Steady::start()));
+            let storage = Arc::new(runtime.child("storage"));
+            let (platform, engine) = erase(&Retimed::new(runtime, Steady::start(), storage));
             main(platform, engine).await
         })
     };
@@ -36,6 +38,6 @@ pub fn run_on_threads<T>(
 
 /// Neither generic nor inlined, so that the library is compiled in this crate and not in the caller's.
 #[inline(never)]
-fn erase(runtime: &Retimed<commonware_runtime::tokio::Context>) -> (Platform, Engine) {
+fn erase(runtime: &Retimed<threaded::Context, threaded::Context>) -> (Platform, Engine) {
     (platform_on(runtime.child("node")).with_wall_clock(), Engine::new(runtime.child("log")))
 }

@@ -1,4 +1,4 @@
-//! A runtime with another clock. Everything else is passed through.
+//! A runtime with another clock and storage. Everything else is passed through.
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -20,32 +20,33 @@ pub(crate) trait Timer: Send + Sync {
     fn sleep_until(&self, deadline: SystemTime) -> BoxFuture<'static, ()>;
 }
 
-pub(crate) struct Retimed<R> {
+pub(crate) struct Retimed<R, S> {
     runtime: R,
     timer: Arc<dyn Timer>,
+    storage: Arc<S>,
 }
 
-impl<R> Retimed<R> {
-    pub fn new(runtime: R, timer: impl Timer + 'static) -> Self {
-        Self { runtime, timer: Arc::new(timer) }
+impl<R, S> Retimed<R, S> {
+    pub fn new(runtime: R, timer: impl Timer + 'static, storage: Arc<S>) -> Self {
+        Self { runtime, timer: Arc::new(timer), storage }
     }
 }
 
-impl<R: Runtime> Clock for Retimed<R> {
+impl<R: Runtime, S: Storage> Clock for Retimed<R, S> {
     fn current(&self) -> SystemTime {
         self.timer.now()
     }
 
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R> {
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<R, S> {
         self.timer.sleep_until(self.timer.now() + duration)
     }
 
-    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<R> {
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<R, S> {
         self.timer.sleep_until(deadline)
     }
 }
 
-impl<R: Runtime> governor::clock::Clock for Retimed<R> {
+impl<R: Runtime, S: Storage> governor::clock::Clock for Retimed<R, S> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -53,15 +54,15 @@ impl<R: Runtime> governor::clock::Clock for Retimed<R> {
     }
 }
 
-impl<R: Runtime> governor::clock::ReasonablyRealtime for Retimed<R> {}
+impl<R: Runtime, S: Storage> governor::clock::ReasonablyRealtime for Retimed<R, S> {}
 
-impl<R: Runtime> Supervisor for Retimed<R> {
+impl<R: Runtime, S: Storage> Supervisor for Retimed<R, S> {
     fn name(&self) -> Name {
         self.runtime.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { runtime: self.runtime.child(label), timer: self.timer.clone() }
+        Self { runtime: self.runtime.child(label), timer: self.timer.clone(), storage: self.storage.clone() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -69,7 +70,7 @@ impl<R: Runtime> Supervisor for Retimed<R> {
     }
 }
 
-impl<R: Runtime> Spawner for Retimed<R> {
+impl<R: Runtime, S: Storage> Spawner for Retimed<R, S> {
     fn shared(self, blocking: bool) -> Self {
         Self { runtime: self.runtime.shared(blocking), ..self }
     }
@@ -84,8 +85,8 @@ impl<R: Runtime> Spawner for Retimed<R> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let timer = self.timer;
-        self.runtime.spawn(move |runtime| task(Self { runtime, timer }))
+        let Self { runtime, timer, storage } = self;
+        runtime.spawn(move |runtime| task(Self { runtime, timer, storage }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -97,7 +98,7 @@ impl<R: Runtime> Spawner for Retimed<R> {
     }
 }
 
-impl<R: Runtime> Metrics for Retimed<R> {
+impl<R: Runtime, S: Storage> Metrics for Retimed<R, S> {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -112,8 +113,8 @@ impl<R: Runtime> Metrics for Retimed<R> {
     }
 }
 
-impl<R: Runtime> Storage for Retimed<R> {
-    type Blob = R::Blob;
+impl<R: Runtime, S: Storage> Storage for Retimed<R, S> {
+    type Blob = S::Blob;
 
     async fn open_versioned(
         &self,
@@ -121,19 +122,19 @@ impl<R: Runtime> Storage for Retimed<R> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.runtime.open_versioned(partition, name, versions).await
+        self.storage.open_versioned(partition, name, versions).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.runtime.remove(partition, name).await
+        self.storage.remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.runtime.scan(partition).await
+        self.storage.scan(partition).await
     }
 }
 
-impl<R: Runtime> TryRng for Retimed<R> {
+impl<R: Runtime, S: Storage> TryRng for Retimed<R, S> {
     type Error = <R as TryRng>::Error;
 
     fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
@@ -149,4 +150,4 @@ impl<R: Runtime> TryRng for Retimed<R> {
     }
 }
 
-impl<R: Runtime> TryCryptoRng for Retimed<R> {}
+impl<R: Runtime, S: Storage> TryCryptoRng for Retimed<R, S> {}
