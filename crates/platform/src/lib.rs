@@ -15,6 +15,7 @@
 //! [`simulation`]. `clippy.toml` lists what would go round this crate, and each crate of a server denies that.
 
 pub mod clock;
+mod deferred;
 pub mod disk;
 pub mod network;
 mod pool;
@@ -23,6 +24,7 @@ pub mod sync;
 mod tasks;
 pub mod thread;
 
+pub use self::deferred::Deferred;
 pub use self::tasks::{Executor, Platform};
 
 /// Fills `bytes` from the operating system's generator.

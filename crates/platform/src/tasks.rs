@@ -1,5 +1,6 @@
 //! Time, randomness and further tasks, for asynchronous code.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -17,6 +18,8 @@ pub trait Executor: Send + Sync {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     /// See [`Platform::spawn`].
     fn spawn(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()>;
+    /// Starts `work` where it holds up no task.
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     /// See [`Platform::random`].
     fn fill(&self, bytes: &mut [u8]);
 }
@@ -89,6 +92,22 @@ impl Platform {
     /// Starts `task`. The returned future resolves when it ends or panics, and may be dropped.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> BoxFuture<'static, ()> {
         self.executor.spawn(task.boxed())
+    }
+
+    /// Starts long `work` where it holds up no task. The returned future gives its result or its panic, and may be dropped.
+    pub fn aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> BoxFuture<'static, T> {
+        let (reply, outcome) = tokio::sync::oneshot::channel();
+        self.executor
+            .spawn_blocking(Box::new(move || drop(reply.send(catch_unwind(AssertUnwindSafe(work))))));
+        async move {
+            // Work is dropped only as the executor ends.
+            let Ok(outcome) = outcome.await else { return std::future::pending().await };
+            outcome.unwrap_or_else(|panic| resume_unwind(panic))
+        }
+        .boxed()
     }
 
     /// Unpredictable bytes.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlock_platform::Deferred;
 use gridlock_protocol::{Digest, RunId, SERVERS, ServerId};
 
 /// Two liars and one server that has gone wrong stop nobody else.
@@ -14,14 +15,14 @@ const MAJORITY: usize = SERVERS / 2 + 1;
 #[derive(Default)]
 pub struct Fingerprints {
     /// Of the last run that it closed.
-    own: Option<(RunId, Digest)>,
+    own: Option<(RunId, Deferred<Digest>)>,
     /// Each server's latest.
     logged: BTreeMap<ServerId, (RunId, Digest)>,
 }
 
 impl Fingerprints {
     /// Takes the hash of this server's state, which has just closed `run`.
-    pub fn note_own(&mut self, run: RunId, hash: Digest) {
+    pub fn note_own(&mut self, run: RunId, hash: Deferred<Digest>) {
         self.own = Some((run, hash));
     }
 
@@ -36,16 +37,22 @@ impl Fingerprints {
     }
 
     /// This server's own, unless the log has it.
-    pub fn unlogged(&self, me: ServerId) -> Option<(RunId, Digest)> {
-        self.own.filter(|own| self.logged.get(&me) != Some(own))
+    pub fn unlogged(&self, me: ServerId) -> Option<(RunId, Deferred<Digest>)> {
+        let is_logged = |run, hash| self.logged.get(&me) == Some(&(run, hash));
+        self.own.clone().filter(|(run, hash)| !hash.get().is_some_and(|&hash| is_logged(*run, hash)))
     }
 
-    /// Whether a majority contradict this server, for which the `open` run has yet to close.
+    /// Whether a majority contradict this server, for which the `open` run has yet to close. It waits for its own
+    /// hash only if the answer may depend on that, and so only if it is slower than its peers.
     pub fn is_outvoted(&self, open: RunId) -> bool {
-        let contradicts = |&&(run, hash): &&(RunId, Digest)| {
-            run >= open || self.own.is_some_and(|(own_run, own_hash)| own_run == run && own_hash != hash)
+        let would_be_if = |differs: fn(&Deferred<Digest>, Digest) -> bool| {
+            let contradicts = |&&(run, hash): &&(RunId, Digest)| {
+                run >= open
+                    || self.own.as_ref().is_some_and(|(own_run, own)| *own_run == run && differs(own, hash))
+            };
+            self.logged.values().filter(contradicts).count() >= MAJORITY
         };
-        self.logged.values().filter(contradicts).count() >= MAJORITY
+        would_be_if(|_, _| true) && would_be_if(|own, hash| **own != hash)
     }
 }
 
@@ -70,10 +77,19 @@ mod tests {
             (7, 1, theirs, false),
         ] {
             let mut fingerprints = Fingerprints::default();
-            fingerprints.note_own(RunId(2), ours);
+            fingerprints.note_own(RunId(2), Deferred::new(move || ours));
             ServerId::ALL[..servers].iter().for_each(|&it| fingerprints.note_logged(it, RunId(run), hash));
             assert_eq!(fingerprints.is_outvoted(RunId(3)), stops);
         }
+    }
+
+    #[test]
+    fn three_peers_do_not_make_a_server_wait_for_its_own_hash() {
+        let (mut fingerprints, ours) = (Fingerprints::default(), Deferred::new(|| Digest([1; 32])));
+        fingerprints.note_own(RunId(2), ours.clone());
+        ServerId::ALL[..3].iter().for_each(|&it| fingerprints.note_logged(it, RunId(2), Digest([2; 32])));
+        assert!(!fingerprints.is_outvoted(RunId(3)) && fingerprints.unlogged(ServerId::ALL[0]).is_some());
+        assert_eq!(ours.get(), None);
     }
 
     /// Two servers lie, are cleaned or get new operators, and start again. Then two others lie, before the next close.

@@ -119,9 +119,9 @@ impl Core {
         loop {
             self.log.next_block().await;
             let unlogged = self.replica.fingerprints.lock().unlogged(self.me);
-            if let Some(ticket) =
-                unlogged.and_then(|(run, hash)| self.submit(&Command::Fingerprint(run, hash)))
-            {
+            let Some((run, hash)) = unlogged else { continue };
+            let hash = self.platform.aside(move || *hash).await;
+            if let Some(ticket) = self.submit(&Command::Fingerprint(run, hash)) {
                 self.log.applied(ticket).await;
             }
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use gridlock_book::FirmTag;
 use gridlock_consensus::log::{BlockId, Machine};
-use gridlock_platform::clock;
 use gridlock_platform::sync::{Condvar, Mutex};
+use gridlock_platform::{Deferred, clock};
 use gridlock_protocol::{
     Charter, DecodeError, Digest, RestorePoint, RunId, ServerId, decode, decode_up_to, encode,
 };
@@ -31,7 +31,7 @@ pub struct Touched {
 /// A restore point that is later than any that has been stored.
 pub enum UnkeptPoint {
     /// Its run, and the encoded state.
-    Made(RunId, Vec<u8>),
+    Made(RunId, Deferred<Vec<u8>>),
     /// A snapshot may have skipped one of this run.
     Skipped(RunId),
 }
@@ -127,8 +127,8 @@ impl Machine for Replica {
         let privileges = self.privileges_of(&members);
         self.announce(self.state.update(|state| state.apply(&self.charter.read(), author, command)));
         if self.state.read().open_run() != open {
-            let hash = Digest::of_bytes(&self.snapshot());
-            self.fingerprints.lock().note_own(open, hash);
+            let state = self.snapshot();
+            self.fingerprints.lock().note_own(open, Deferred::new(move || Digest::of_bytes(&state)));
         }
         let has_changed = |(before, now): (&Option<_>, _)| before.is_some() && *before != now;
         let is_due = self.state.read().published() > published
@@ -164,8 +164,9 @@ impl Machine for Replica {
         self.charter.read().epoch()
     }
 
-    fn snapshot(&self) -> Vec<u8> {
-        encode(&*self.state.read())
+    fn snapshot(&self) -> Deferred<Vec<u8>> {
+        let state = self.state.read().clone();
+        Deferred::new(move || encode(&state))
     }
 
     fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError> {
@@ -184,5 +185,57 @@ impl Machine for Replica {
         self.unkept_point.update(|point| *point = skipped);
         self.announce(Changed::Everything);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_fixtures as fixtures;
+    use gridlock_protocol::{Limits, QUORUM, Schedule};
+    use gridlock_rules::run::{RunStage, Vote};
+
+    use super::*;
+
+    #[test]
+    fn the_log_goes_on_before_the_state_is_encoded_and_that_is_the_state_of_then() {
+        let charter = fixtures::charter(Schedule::on_request(), Limits::default());
+        let (replica, me, run) = (Replica::new(&charter), ServerId::ALL[0], RunId::FIRST);
+        let say = |author, command| replica.apply(author, &encode(&command));
+        let enrol = |member| say(me, Command::Enrol(fixtures::enrolment(&charter, vec![member])));
+        let state = || encode(&*replica.state.read());
+        let point = || match replica.unkept_point.update(Option::take) {
+            Some(UnkeptPoint::Made(_, point)) => (point, state()),
+            _ => panic!("no point is due"),
+        };
+        let member = fixtures::firm(0, 0).0;
+        enrol(member.clone());
+
+        say(me, Command::Close(fixtures::early_close(&charter, run)));
+        ServerId::ALL[..QUORUM].iter().for_each(|&server| say(server, Command::Clock(0)));
+        let ((_, fingerprint), at_the_close) = (replica.fingerprints.lock().unlogged(me).unwrap(), state());
+
+        let outcome = fixtures::outcome(run, Digest([0; 32]));
+        for server in ServerId::ALL.into_iter().cycle() {
+            let Some(active) = replica.state.read().runs().active().cloned() else { break };
+            let vote = match active.stage {
+                RunStage::Selecting(_) => Vote::ready([0; 32]),
+                RunStage::Computing(_) => Vote::Finish(outcome.clone()),
+                RunStage::Releasing(_) => fixtures::release(&charter, server, &outcome),
+            };
+            say(server, Command::Run(active.entry(vote)));
+        }
+        let at_the_publication = point();
+        enrol(member.with_suspension(true));
+        let at_the_suspension = point();
+        let for_the_log = (replica.snapshot(), state());
+        enrol(member.with_suspension(true).with_suspension(false));
+        replica.end_block(BlockId { view: 1, digest: Digest([0; 32]) }).unwrap();
+
+        assert_eq!(fingerprint.get(), None);
+        assert_eq!(*fingerprint, Digest::of_bytes(&at_the_close));
+        for (deferred, then) in [at_the_publication, at_the_suspension, for_the_log] {
+            assert_eq!(deferred.get(), None);
+            assert!(*deferred == then && then != state());
+        }
     }
 }

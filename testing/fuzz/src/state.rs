@@ -39,7 +39,7 @@ pub const SNAPSHOT: Target = Target {
         let mut snapshots = std::collections::BTreeSet::new();
         for history in histories() {
             let steps = Vec::from_iter(records::split(&history).map(|(kind, bytes)| (kind, bytes.to_vec())));
-            let after = |taken| play(&records::join(steps[..taken].to_vec())).replica.snapshot();
+            let after = |taken| play(&records::join(steps[..taken].to_vec())).replica.snapshot().to_vec();
             snapshots.extend((1..=steps.len()).map(after));
         }
         snapshots.into_iter().collect()
@@ -102,7 +102,7 @@ fn play(input: &[u8]) -> History {
         let members = (0..2).map(|firm| fixtures::firm(firm, 0).0).collect();
         let replica = Replica::new(&COOPERATIVE);
         replica.apply(LIARS[0], &encode(&Command::Enrol(fixtures::enrolment(&COOPERATIVE, members))));
-        replica.snapshot()
+        replica.snapshot().to_vec()
     });
     let mut history = History { replica: Replica::new(&COOPERATIVE), now_ms: 500_000 * HOUR_MS };
     history.replica.restore(&FOUNDED).unwrap();

@@ -21,7 +21,8 @@ use super::messages::BlockId;
 use super::order::Order;
 use super::progress::{Position, Progress};
 use super::reports::Reports;
-use super::snapshot::{self, MAX_REPLAY_BYTES, Snapshots};
+use super::snapshot::{self, Snapshots};
+use super::spacing::MAX_REPLAY_BYTES;
 use crate::halt::Halted;
 
 const FINALITY_KEY: &[u8] = b"finality";
@@ -214,9 +215,7 @@ impl Follower {
         self.blocks.erase_rivals_of(block);
         position.tip = block.id;
         position.height += 1;
-        position.bytes_to_snapshot =
-            position.bytes_to_snapshot.saturating_sub(block.bytes.len() as u64 + BLOCK_OVERHEAD_BYTES);
-        if position.bytes_to_snapshot == 0 {
+        if self.snapshots.is_due_after(&mut position, block.bytes.len() as u64 + BLOCK_OVERHEAD_BYTES) {
             let later = snapshot::attested_after(&self.reports.read(), block.id.view);
             self.snapshots.take(&mut position, later.len() >= KEPT);
         }

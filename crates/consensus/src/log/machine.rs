@@ -1,5 +1,6 @@
 //! What the log is applied to.
 
+use gridlock_platform::Deferred;
 use gridlock_protocol::{DecodeError, ServerId};
 
 use super::messages::BlockId;
@@ -15,8 +16,8 @@ pub trait Machine: Send + Sync {
     fn end_block(&self, block: BlockId) -> Result<(), Halted>;
     /// The [epoch](gridlock_protocol::Charter::epoch) whose keys decide the next block.
     fn epoch(&self) -> u32;
-    /// All of its state.
-    fn snapshot(&self) -> Vec<u8>;
+    /// All of its state as it is now. It must return quickly, and leave the encoding for later.
+    fn snapshot(&self) -> Deferred<Vec<u8>>;
     /// Replaces all of its state.
     fn restore(&self, snapshot: &[u8]) -> Result<(), DecodeError>;
 }

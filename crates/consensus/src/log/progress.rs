@@ -24,7 +24,7 @@ pub struct Position {
     pub height: u64,
     /// How far each author has come.
     pub cursors: Cursors,
-    /// By how much the log grows until the next snapshot.
+    /// By how much the log grows until the next snapshot. Outside a manifest it may be only the least: see `spacing`.
     pub bytes_to_snapshot: u64,
 }
 

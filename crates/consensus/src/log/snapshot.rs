@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use gridlock_platform::Deferred;
 use gridlock_platform::disk::{Batch, Store, StoreError};
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Charter, DecodeError, Digest, ServerId, WITNESSES, decode, encode};
@@ -24,14 +25,12 @@ use super::manifest::{KEPT, Manifest};
 use super::messages::Query;
 use super::progress::Position;
 use super::reports::Reports;
+use super::spacing::Spacing;
 use crate::halt::Halted;
 use crate::peers;
 
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
-/// A server that starts applies at most this much of the log again. It is about one day's, for 400,000 firms.
-/// All seven must agree on it.
-pub(super) const MAX_REPLAY_BYTES: u64 = 192 << 20;
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
@@ -67,18 +66,33 @@ fn chunks_of(manifest: &Manifest, state: &[u8]) -> impl Iterator<Item = Batch> {
     state.chunks(CHUNK_BYTES).zip(&manifest.chunks).map(put)
 }
 
+/// A snapshot that may not be encoded yet.
+struct Taken {
+    position: Position,
+    state: Deferred<Vec<u8>>,
+    bytes_to_snapshot: Deferred<u64>,
+}
+
+impl Taken {
+    fn manifest(&self) -> Manifest {
+        Manifest {
+            position: Position { bytes_to_snapshot: *self.bytes_to_snapshot, ..self.position },
+            chunks: self.state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect(),
+        }
+    }
+}
+
 /// This server's snapshots of the [`Machine`].
 pub(super) struct Snapshots {
     env: Arc<Env>,
     machine: Arc<dyn Machine>,
     blocks: Arc<BlockStore>,
-    /// The least that the log grows between two.
-    every_bytes: u64,
+    spacing: Mutex<Spacing>,
     /// Those on the disk, oldest first.
     kept: Mutex<Vec<Manifest>>,
     holds: Mutex<Holds>,
     /// Copies of the state, until they have their turns at the disk.
-    waiting: Mutex<VecDeque<(Position, Vec<u8>)>>,
+    waiting: Mutex<VecDeque<Taken>>,
     storing: tokio::sync::Mutex<()>,
 }
 
@@ -93,7 +107,7 @@ impl Snapshots {
             env: env.clone(),
             machine: machine.clone(),
             blocks: blocks.clone(),
-            every_bytes,
+            spacing: Mutex::new(Spacing::new(every_bytes)),
             kept: Mutex::default(),
             holds: Mutex::default(),
             waiting: Mutex::default(),
@@ -106,11 +120,17 @@ impl Snapshots {
         self.kept.lock().clone()
     }
 
-    /// Snapshots the machine at `position`, and sets when the next is due: once the log has grown by as
-    /// much again, so that snapshots cost no more than the blocks that they replace, or else by [`MAX_REPLAY_BYTES`].
+    /// Counts a block of so many `bytes`, and says whether to [take](Self::take) one after it.
+    pub(super) fn is_due_after(&self, position: &mut Position, bytes: u64) -> bool {
+        self.spacing.lock().is_due_after(&mut position.bytes_to_snapshot, bytes)
+    }
+
+    /// Snapshots the machine at `position`, and sets when the next is due. The log goes on while it is encoded.
     pub(super) fn take(self: &Arc<Self>, position: &mut Position, is_outdated: bool) {
         let state = self.machine.snapshot();
-        position.bytes_to_snapshot = self.every_bytes.max(MAX_REPLAY_BYTES.min(state.len() as u64));
+        let bytes_to_snapshot = self.spacing.lock().begin(&mut position.bytes_to_snapshot, &state);
+        let encoding = bytes_to_snapshot.clone();
+        drop(self.env.platform.aside(move || *encoding));
         self.holds.lock().note_taken(position.tip.view);
         let ordered = self.holds.lock().ordered_views(self.env.platform.now());
         // A server that catches up would make them faster than its disk takes them.
@@ -122,8 +142,8 @@ impl Snapshots {
             let storing = self.env.halt.clone().on_panic_of("snapshot", self.clone().keep_waiting_copies());
             drop(self.env.platform.spawn(storing));
         }
-        waiting.retain(|(older, _)| ordered.contains(&older.tip.view));
-        waiting.push_back((*position, state));
+        waiting.retain(|older| ordered.contains(&older.position.tip.view));
+        waiting.push_back(Taken { position: *position, state, bytes_to_snapshot });
     }
 
     fn held_views(&self) -> Vec<u64> {
@@ -140,9 +160,9 @@ impl Snapshots {
                 is_last = waiting.len() == 1;
                 waiting.pop_front()
             };
-            let Some((position, state)) = oldest else { return };
-            let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
-            self.store(Manifest { position, chunks }, &state).await;
+            let Some(taken) = oldest else { return };
+            let (manifest, state) = self.env.platform.aside(move || (taken.manifest(), taken.state)).await;
+            self.store(manifest, &state).await;
         }
     }
 
@@ -235,6 +255,7 @@ impl Snapshots {
             }
             return None;
         }
+        self.spacing.lock().forget();
         tracing::info!(height = manifest.position.height, "took over the peers' snapshot");
         Some(state)
     }

@@ -39,6 +39,10 @@ impl<R: Runtime> Executor for OnRuntime<R> {
         self.runtime.child("task").spawn(|_| task).map(drop).boxed()
     }
 
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        drop(self.runtime.child("work").shared(true).spawn(|_| async move { work() }));
+    }
+
     fn fill(&self, bytes: &mut [u8]) {
         self.random.lock().fill_bytes(bytes);
     }

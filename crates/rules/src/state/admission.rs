@@ -51,7 +51,7 @@ impl State {
             return Vec::new();
         }
         let mut changed = self.make_room_for_word(author, &book);
-        if self.firms.get_mut(&book.firm).is_some_and(|firm| firm.count_holder(author, book)) {
+        if self.firm_mut(book.firm).is_some_and(|firm| firm.count_holder(author, book)) {
             self.undated.push(book.key());
             changed.extend(self.admit_dated(charter));
         }
@@ -75,7 +75,7 @@ impl State {
             .pop(|times_ms| self.calendar.period_of_book(schedule, times_ms).filter(|&it| it < Period::Later))
         {
             let run = if period == Period::OpenRun { self.open } else { self.open.next() };
-            if let Some(book) = self.firms.get_mut(&tag).and_then(|firm| firm.take_complete(id)) {
+            if let Some(book) = self.firm_mut(tag).and_then(|firm| firm.take_complete(id)) {
                 match self.verdict_for(charter, &book, run) {
                     Ok(None) => self.admit(charter.terms(), book, run),
                     Err(Refusal::Late { .. }) if run > self.open => self.calendar.note_late_book(),
@@ -97,10 +97,9 @@ impl State {
             self.calendar.note_late_book();
         }
         self.change_firm(terms, book.firm, |state| {
-            state
-                .firms
-                .entry(book.firm)
-                .and_modify(|firm| firm.admit(book, run, terms.limits.book_expiry_runs));
+            if let Some(firm) = state.firm_mut(book.firm) {
+                firm.admit(book, run, terms.limits.book_expiry_runs);
+            }
         });
     }
 
@@ -116,7 +115,9 @@ impl State {
         }
         let displaced = self.attested[author.index()].push(book);
         for (tag, id) in &displaced {
-            self.firms.entry(*tag).and_modify(|firm| firm.withdraw(author, |pending| pending.id == *id));
+            if let Some(firm) = self.firm_mut(*tag) {
+                firm.withdraw(author, |pending| pending.id == *id);
+            }
         }
         displaced.into_iter().map(|(tag, _)| tag).collect()
     }
@@ -124,7 +125,7 @@ impl State {
     /// Voids all books that are not admitted, except those that wait only for their date. True if there were any.
     pub(super) fn void_pending(&mut self) -> bool {
         self.attested = Default::default();
-        self.firms.values_mut().fold(false, |any, firm| firm.void_pending(true) | any)
+        self.firms_with_pending_books().fold(false, |any, firm| firm.void_pending(true) | any)
     }
 
     /// Where a book stands: admitted, `None` if five attestations would admit it now, or refused.

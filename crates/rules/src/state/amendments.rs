@@ -106,7 +106,7 @@ impl State {
             // Nothing that the former operator has said may count toward anything further.
             self.calendar.withdraw(seat);
             self.undated.withdraw(seat);
-            self.firms.values_mut().for_each(|firm| _ = firm.void_pending(false));
+            self.firms_with_pending_books().for_each(|firm| _ = firm.void_pending(false));
             self.runs.replace_operator(seat);
             self.want_refresh();
             self.amendments.unaware = ServerId::ALL.into_iter().filter(|&other| other != seat).collect();
@@ -124,7 +124,7 @@ impl State {
             restores: Since(None),
         });
         let (amended, horizon) = (charter.as_enacted(&self.amendments.enacted), self.horizon());
-        self.firms.values_mut().for_each(|firm| firm.end_large_books(amended.limits(), horizon));
+        self.firms_mut().for_each(|firm| firm.end_large_books(amended.limits(), horizon));
         self.set_last_runs(&amended, open_run);
         self.count_open_run(&amended);
         // There may be no cutoff any more.

@@ -18,6 +18,7 @@ mod roster;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
@@ -88,10 +89,10 @@ pub enum Changed {
     Everything,
 }
 
-/// The cooperative's shared state.
+/// The cooperative's shared state. A clone shares each firm until that is changed, so it is quick to make.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
-    firms: BTreeMap<FirmTag, Firm>,
+    firms: BTreeMap<FirmTag, Arc<Firm>>,
     /// The same firms in order of enrolment, so that whoever has the list can fetch just its end.
     enrolled: Vec<MemberPrefix>,
     amendments: amendments::Amendments,
@@ -238,7 +239,7 @@ impl State {
         self.amendments.unaware.remove(&server);
         self.calendar.withdraw(server);
         self.undated.withdraw(server);
-        self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
+        self.firms_with_pending_books().for_each(|firm| firm.withdraw(server, |_| true));
     }
 
     /// Whether enrolling `member` would change anything.
@@ -249,11 +250,11 @@ impl State {
 
     /// What is known of a firm.
     pub fn firm(&self, tag: FirmTag) -> Result<&Firm, Refusal> {
-        self.firms.get(&tag).ok_or(Refusal::UnknownFirm)
+        self.firms.get(&tag).map(Arc::as_ref).ok_or(Refusal::UnknownFirm)
     }
 
     /// All firms, in the order of their tags.
-    pub fn firms(&self) -> &BTreeMap<FirmTag, Firm> {
+    pub fn firms(&self) -> &BTreeMap<FirmTag, Arc<Firm>> {
         &self.firms
     }
 
@@ -346,6 +347,19 @@ impl State {
         &self.undated
     }
 
+    fn firm_mut(&mut self, tag: FirmTag) -> Option<&mut Firm> {
+        self.firms.get_mut(&tag).map(Arc::make_mut)
+    }
+
+    /// It copies all that a clone still shares.
+    fn firms_mut(&mut self) -> impl Iterator<Item = &mut Firm> {
+        self.firms.values_mut().map(Arc::make_mut)
+    }
+
+    fn firms_with_pending_books(&mut self) -> impl Iterator<Item = &mut Firm> {
+        self.firms.values_mut().filter(|firm| firm.has_pending()).map(Arc::make_mut)
+    }
+
     fn enrol_all(&mut self, charter: &Charter, members: &[Member]) -> Changed {
         let (known, mut replaced) = (self.firms.len(), Vec::new());
         for member in members {
@@ -364,11 +378,11 @@ impl State {
 
     fn enrol(&mut self, charter: &Charter, member: &Member) {
         let (tag, horizon) = (member.id.tag(), self.horizon());
-        if let Some(firm) = self.firms.get_mut(&tag) {
+        if let Some(firm) = self.firm_mut(tag) {
             firm.re_enrol(member.clone());
             firm.end_large_books(charter.limits(), horizon);
         } else {
-            self.firms.insert(tag, Firm::new(member.clone()));
+            self.firms.insert(tag, Arc::new(Firm::new(member.clone())));
             self.enrolled.push(MemberPrefix::of(tag));
         }
     }
@@ -390,7 +404,7 @@ impl State {
 
     fn set_last_runs(&mut self, charter: &Charter, from: RunId) {
         let abandoned: Vec<_> = self.abandoned.iter().copied().collect();
-        self.firms.values_mut().for_each(|firm| firm.set_last_runs(charter, from, &abandoned));
+        self.firms_mut().for_each(|firm| firm.set_last_runs(charter, from, &abandoned));
     }
 
     fn horizon(&self) -> Horizon {
@@ -425,6 +439,7 @@ impl State {
         for run in std::mem::replace(&mut self.closed, kept).into_keys() {
             self.runs.forget(run);
         }
-        self.firms.values_mut().for_each(|firm| firm.erase_before(oldest_kept, published, &self.abandoned));
+        let abandoned = self.abandoned.clone();
+        self.firms_mut().for_each(|firm| firm.erase_before(oldest_kept, published, &abandoned));
     }
 }

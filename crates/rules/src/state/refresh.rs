@@ -80,7 +80,8 @@ impl State {
             next < self.open && (is_wanted || self.is_scheduled(charter, next)) && !needs_an_earlier_run();
         if self.refreshes.is_under_way && charter.terms().version >= 4 {
             // A refresh needs every kept book, and one that is lost must not stop it once it is replaced.
-            self.firms.values_mut().for_each(|firm| firm.erase_unused(next, &self.abandoned));
+            let abandoned = self.abandoned.clone();
+            self.firms_mut().for_each(|firm| firm.erase_unused(next, &abandoned));
             self.divide_room(charter.terms());
         }
     }

@@ -1,5 +1,7 @@
 //! The first state of a cooperative that is brought back from a backup. `journal/sealing/backups-without-seeds.md` has the argument.
 
+use std::sync::Arc;
+
 use gridlock_protocol::{Charter, RunId, ServerId};
 
 use super::{Admitted, Calendar, State};
@@ -39,7 +41,10 @@ impl State {
         closed.retain(|&run, _| run <= gap.after);
         abandoned.retain(|&run| run <= gap.after);
         let oldest_kept = *runs.published().keys().next()?;
-        firms.values_mut().for_each(|firm| firm.end_all_books(gap.after, oldest_kept, &abandoned));
+        firms
+            .values_mut()
+            .map(Arc::make_mut)
+            .for_each(|firm| firm.end_all_books(gap.after, oldest_kept, &abandoned));
         let mut state = Self {
             firms,
             enrolled,

@@ -1,6 +1,7 @@
 //! Ways to make honest servers spend processor, memory, link and time, without a false result in view.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,7 +83,7 @@ pub(super) fn start(node: &'static Node, runner: &'static Runner) {
 }
 
 fn costly_payloads(node: &Node) -> impl Iterator<Item = Bytes> + use<> {
-    let newest = |firm: &Firm| firm.books.last().map(|book| book.summary);
+    let newest = |firm: &Arc<Firm>| firm.books.last().map(|book| book.summary);
     let books: Vec<_> =
         node.core.replica.state.read().firms().values().filter_map(newest).take(4096).collect();
     let enrolment = ENROLMENT.lock().clone().map(|batch| Bytes::from(encode(&Command::Enrol(batch))));

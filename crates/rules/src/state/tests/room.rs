@@ -301,7 +301,7 @@ fn firms_of_very_different_sizes_need_no_quotas_of_their_own() {
 #[test]
 fn a_hundred_firms_shrink_no_share_and_cannot_use_up_the_room_for_books_above_it() {
     let mut coop = Cooperative::with_quotas(Limits::default(), &[SHARE; 101]);
-    let idle = coop.firm(0).clone();
+    let idle = Arc::new(coop.firm(0).clone());
     coop.state.firms.extend((101..400_000).map(|tag| (gridlock_book::FirmTag(tag), idle.clone())));
     coop.state.divide_room(coop.charter.terms());
     for hostile in 1..=100 {
@@ -315,7 +315,7 @@ fn a_hundred_firms_shrink_no_share_and_cannot_use_up_the_room_for_books_above_it
 /// Whether a book of forty equal shares is taken, in the run in which a hundred firms have sent the longest that fit.
 fn takes_forty_shares_after_a_hundred_greedy_firms(firms: u32) -> bool {
     let mut coop = Cooperative::with_quotas(cap(firms * 180), &[SHARE; 101]);
-    let idle = coop.firm(0).clone();
+    let idle = Arc::new(coop.firm(0).clone());
     coop.state.firms.extend((101..firms).map(|tag| (gridlock_book::FirmTag(tag.into()), idle.clone())));
     coop.state.divide_room(coop.charter.terms());
     for hostile in 1..=100 {
@@ -668,7 +668,7 @@ impl Cooperative {
     /// 400,000 firms without quotas, of which so many have each taken all that they could by twenty books.
     fn with_greedy_firms(version: u8, greedy: u8) -> Self {
         let mut coop = Self::with_quotas(Limits::default(), &[SHARE; 200]).under_version(version);
-        let idle = coop.firm(0).clone();
+        let idle = Arc::new(coop.firm(0).clone());
         coop.state.firms.extend((200..400_000).map(|tag| (gridlock_book::FirmTag(tag), idle.clone())));
         coop.state.divide_room(coop.charter.terms());
         for firm in (1..=greedy).flat_map(|firm| [firm; 20]) {

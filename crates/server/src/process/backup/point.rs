@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use gridlock_consensus::log::Machine;
 use gridlock_consensus::peers::Query;
+use gridlock_platform::Deferred;
 use gridlock_protocol::{
     Digest, Endorsed, Invalid, QUORUM, RestorePoint, RunId, ServerId, Signature, VariantSince, WITNESSES,
 };
@@ -45,7 +46,9 @@ pub(in crate::process) async fn keep_points(node: Node, dir: ServerDir) {
             biased;
             () = until_one_is_due(&node.core, last) => unkept.update(Option::take),
             () = gather => None,
-            (run, state) = fetch_skipped(&node, skipped, last) => Some(UnkeptPoint::Made(run, state)),
+            (run, state) = fetch_skipped(&node, skipped, last) => {
+                Some(UnkeptPoint::Made(run, Deferred::new(|| state)))
+            }
         };
         skipped = None;
         match next {
@@ -116,7 +119,8 @@ async fn fetch_skipped(
             break;
         }
         // Until the next publication, a state loses little more than replaced books.
-        let most_bytes = 2 * core.replica.snapshot().len() + SPARE_BYTES;
+        let ours = core.replica.snapshot();
+        let most_bytes = 2 * core.platform.aside(move || ours.len()).await + SPARE_BYTES;
         if let Some(state) =
             core.peers.first_to_give(|peer| fetch_state(core, peer, point.state, most_bytes)).await
         {
