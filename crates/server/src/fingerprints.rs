@@ -12,7 +12,7 @@ use gridlock_protocol::{Digest, RunId, SERVERS, ServerId};
 const MAJORITY: usize = SERVERS / 2 + 1;
 
 /// What this process has seen since it started or restored a snapshot.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Fingerprints {
     /// Of the last run that it closed.
     own: Option<(RunId, Deferred<Digest>)>,

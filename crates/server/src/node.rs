@@ -12,7 +12,8 @@ use gridlock_book::FirmTag;
 use gridlock_platform::network::Transport;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{
-    Charter, Invalid, PublicKey, QUORUM, Refusal, RestorePoint, RunId, SecretKey, ServerId, Signature, encode,
+    Charter, Digest, Invalid, PublicKey, QUORUM, Refusal, RestorePoint, RunId, SecretKey, ServerId,
+    Signature, encode,
 };
 
 use crate::amendments::Amendments;
@@ -175,6 +176,14 @@ pub struct KeptPoint {
     pub signature: Signature,
     /// Answers [`Query::PointPiece`].
     pub read_piece: Arc<dyn Fn(u32) -> Option<Bytes> + Send + Sync>,
+}
+
+impl KeptPoint {
+    /// A later point is being encoded. Until that is stored, this server names one that nobody has. So a backup of
+    /// the old point is not confirmed, and waits if three say so.
+    pub(crate) fn outdate(&mut self, me: ServerId) {
+        self.message.state = Digest::of("restore point under way", &me);
+    }
 }
 
 /// A server.

@@ -147,7 +147,9 @@ impl Machine for Replica {
 
     fn end_block(&self, block: BlockId) -> Result<(), Halted> {
         let open = self.state.read().open_run();
-        if self.fingerprints.lock().is_outvoted(open) {
+        // It may wait for the hash, so not under the lock.
+        let fingerprints = self.fingerprints.lock().clone();
+        if fingerprints.is_outvoted(open) {
             return Err(Halted::OtherState);
         }
         if self.state.read().is_amendment_due() {

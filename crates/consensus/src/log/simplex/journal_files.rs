@@ -27,6 +27,8 @@ pub(super) struct JournalFiles<S: Storage> {
 struct Plan<B> {
     /// The last view whose file the library has asked for, and in which formats.
     asked: Option<(u64, RangeInclusive<BlobVersion>)>,
+    /// The last view that had a file at the start. The library opens all of those, and they call for no more.
+    found: u64,
     /// The files that were made ahead. `None` is being made.
     spares: BTreeMap<u64, Option<Opened<B>>>,
     to_erase: BTreeSet<u64>,
@@ -43,7 +45,7 @@ impl<B> Plan<B> {
         if let Some(&oldest) = self.to_erase.first() {
             return Some(Chore::Erase(oldest));
         }
-        let (asked, versions) = self.asked.clone()?;
+        let (asked, versions) = self.asked.clone().filter(|&(asked, _)| asked > self.found)?;
         let mut ahead = (1..=VIEWS_AHEAD).filter_map(|step| asked.checked_add(step));
         ahead.find(|view| !self.spares.contains_key(view)).map(|view| Chore::Make(view, versions))
     }
@@ -51,7 +53,7 @@ impl<B> Plan<B> {
 
 impl<S: Storage> JournalFiles<S> {
     pub fn new(storage: S, partition: &str) -> Self {
-        let plan = Plan { asked: None, spares: BTreeMap::new(), to_erase: BTreeSet::new() };
+        let plan = Plan { asked: None, found: 0, spares: BTreeMap::new(), to_erase: BTreeSet::new() };
         Self { storage, partition: partition.into(), plan: Watched::new(plan) }
     }
 
@@ -124,7 +126,10 @@ impl<S: Storage> Storage for JournalFiles<S> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.storage.scan(partition).await
+        let names = self.storage.scan(partition).await?;
+        let views = names.iter().filter_map(|name| self.view_of(partition, name));
+        self.plan.update(|plan| plan.found = views.fold(plan.found, u64::max));
+        Ok(names)
     }
 }
 
@@ -207,6 +212,26 @@ mod tests {
         for pause in [0, 1, 2] {
             assert_eq!(play(&[1, 2, 4, 3, 5, 9, 10, 11, 12], pause * SYNC).1, [11, 12, 13, 14, 15]);
         }
+    }
+
+    /// The library starts again and again while the log stands still and its journal is old.
+    #[test]
+    fn a_start_makes_no_file() {
+        deterministic::Runner::default().start(async |runtime| {
+            runtime.open(JOURNAL, &1u64.to_be_bytes()).await.unwrap();
+            let files = JournalFiles::new(SlowFolder(runtime.child("folder")), JOURNAL);
+            let library = async {
+                for name in files.scan(JOURNAL).await.unwrap() {
+                    files.open(JOURNAL, &name).await.unwrap();
+                }
+                runtime.sleep(100 * SYNC).await;
+            };
+            tokio::select! {
+                biased;
+                Err(error) = files.do_chores() => panic!("{error}"),
+                () = library => assert_eq!(runtime.scan(JOURNAL).await.unwrap().len(), 1),
+            }
+        });
     }
 
     #[test]

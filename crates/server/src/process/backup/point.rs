@@ -55,6 +55,7 @@ pub(in crate::process) async fn keep_points(node: Node, dir: ServerDir) {
             Some(UnkeptPoint::Skipped(run)) => skipped = Some(run),
             // Each start applies the latest blocks again.
             Some(UnkeptPoint::Made(run, state)) if last.is_none_or(|last| run >= last.run) => {
+                node.point.lock().iter_mut().for_each(|kept| kept.outdate(node.core.me));
                 let (node, folder) = (node.clone(), folder.clone());
                 let storing = tokio::task::spawn_blocking(move || store(&node, &folder, last, run, &state));
                 if let Ok(Err(error)) = storing.await {
@@ -174,5 +175,85 @@ async fn gather_signatures(node: &Node, folder: &Folder, mut point: Endorsed<Res
                 tracing::error!(%error, "cannot store a restore point's signatures");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use gridlock_fixtures as fixtures;
+    use gridlock_platform::Platform;
+    use gridlock_platform::network::Transport;
+    use gridlock_protocol::{Limits, Schedule, decode, encode};
+
+    use super::super::error::BackupError;
+    use super::super::peers::confirm;
+    use super::*;
+    use crate::node::Parts;
+    use crate::store::FjallStore;
+
+    struct Silence;
+
+    impl Transport<ServerId> for Silence {
+        fn tell(&self, _: ServerId, _: Bytes) {}
+
+        fn ask(&self, _: ServerId, _: Bytes) -> BoxFuture<'static, Option<Bytes>> {
+            async { None }.boxed()
+        }
+    }
+
+    fn lone_node(dir: &Path, platform: Platform) -> Node {
+        let me = ServerId::ALL[0];
+        let parts = Parts {
+            charter: Arc::new(fixtures::charter(Schedule::on_request(), Limits::default())),
+            me,
+            key: fixtures::operator_key(me),
+            platform,
+            transport: Arc::new(Silence),
+            log_store: Arc::new(FjallStore::open(&dir.join("log")).unwrap()),
+            book_store: Arc::new(FjallStore::open(&dir.join("books")).unwrap()),
+            journal: "journal".into(),
+            snapshot_every_bytes: 1 << 20,
+        };
+        Node::open(parts).ok().unwrap()
+    }
+
+    /// A new key is confirmed before the point that has it is encoded, and operators back up at once.
+    #[test]
+    fn a_server_that_is_encoding_a_later_point_refutes_a_backup_of_the_last() {
+        let dir = tempfile::tempdir().unwrap();
+        let play = async |platform, _| {
+            let node = lone_node(dir.path(), platform);
+            tokio::spawn(keep_points(node.clone(), ServerDir::new(dir.path())));
+            let make = |run, state| {
+                node.core.replica.unkept_point.update(|it| *it = Some(UnkeptPoint::Made(RunId(run), state)))
+            };
+            let named = || {
+                decode::<Option<RestorePoint>>(&node.answer(ServerId::ALL[1], &encode(&Query::Point)))
+                    .unwrap()
+            };
+            let until_it_names = async |run, state: &[u8]| {
+                let point = RestorePoint { run: RunId(run), state: Digest::of_bytes(state) };
+                while named() != Some(point) {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+                point
+            };
+            make(1, Deferred::new(|| vec![1]));
+            let last = until_it_names(1, &[1]).await;
+
+            let (begin, has_begun) = tokio::sync::oneshot::channel();
+            let (end, may_end) = tokio::sync::oneshot::channel();
+            let encoding = move || begin.send(()).ok().and(may_end.blocking_recv().ok()).unwrap_or_default();
+            make(2, Deferred::new(encoding));
+            has_begun.await.unwrap();
+            let verdict = confirm(last, &[named().unwrap(); WITNESSES]);
+            end.send(vec![2]).unwrap();
+            until_it_names(2, &[2]).await;
+            verdict
+        };
+        let verdict = gridlock_consensus::run_on_threads(2, &dir.path().join("votes"), play).unwrap();
+        assert!(matches!(verdict, Err(BackupError::Superseded(_))));
     }
 }
