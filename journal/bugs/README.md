@@ -645,3 +645,5 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A late statement settled a confirmed rest](a-late-statement-settled-a-confirmed-rest.md)
 - [A setoff that is booked after a confirmation is taken off twice](a-setoff-booked-after-a-confirmation.md)
 - [The rest of a half-paid bill is not named](the-rest-of-a-half-is-not-named.md)
+- [Saves paused while the state was encoded](saves-paused-for-encoding.md)
+- [The second stand-by was not awaited](the-second-stand-by-was-not-awaited.md)

@@ -21,6 +21,7 @@
 - [Saving in two steps](saving-in-two-steps.md)
 - [The store](the-store.md)
 - [The floor of a save](the-floor-of-a-save.md)
+- [Five of five](five-of-five.md)
 - [Making night 40 like night 1](night-forty.md)
 - [Bounding what a request can spend](bounding-requests.md)
 - [One listener](one-listener.md)

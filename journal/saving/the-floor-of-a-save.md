@@ -74,7 +74,7 @@ Seven servers had 8 cores each, with 9 ms added to what every machine sends. Eig
 | Later | 14,251 | 0.99 | 1.92 | 2.35 |
 | **All** | 33,317 | 0.68 | **1.78** | **2.35** |
 
-So all were saved within 3 s, and only 76% within 1 s. The simulator recovers within a second, and these did not. It has crashes and no frozen server, but we did not find the cause.
+So all were saved within 3 s, and only 76% within 1 s. The simulator recovers within a second, and these did not. It has crashes and no frozen server, but we did not find the cause. [A later search](five-of-five.md) did not see it again on even machines.
 
 ## What is next
 

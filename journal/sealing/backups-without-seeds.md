@@ -73,6 +73,8 @@ But a backup that is not renewed outlasts retention and a change of key. With a 
 
 ## What it costs
 
+Since then, [the state is encoded aside](../bugs/saves-paused-for-encoding.md).
+
 The state stands still while a point is encoded, as it does for the fingerprint at each close. That begins once the publication is announced, so it delays no statement, but it does delay the saves of those seconds.
 For a synthetic state of 400,000 firms, in a release build on a busy machine, one pass took 0.3 s for 41 MB after one night, and **2.0 s for 761 MB after 35.** A state with a field of a later version takes two passes. Copying the state, to encode it elsewhere, took 1.2 to 1.5 s and would gain little.
 A backup or a restore of that size was not timed.
