@@ -8,6 +8,7 @@
 
 **The fix.** After a handover it also waits if the expected servers hold five untried ones of whom none is known to be starved, and those on hand do not. Only the time of a server's own vote to proceed changes, and nothing that the log counts.
 
-**What it costs.** If that stand-by has died, the selection waits for 30 s and the time to copy. Two liars cannot cause that unless an honest server is starved or late too.
+**What it costs.** If that stand-by has died, the selection waits for 30 s and the time to copy. Two liars can cause that wait too, once the honest five have wasted anything: one calls itself starved, and the other does not get ready.
+Each such wait takes a handover and uses up an untried committee, and by staying away they could mostly have had it before. A model that reviewed the change found that.
 
 The test is the one that failed.
