@@ -1,7 +1,7 @@
 # The refill
 
 10 January 2027. **The last cycle of sweeps now follows the splitting, and begins by putting back what that has dropped in small amounts.**
-In a model this halves what honest firms lose to late giants, and a full-size night has 12 sweeps for 15. It is no cure: a search still finds a draw that leaves them 65%, and plugs and the seasonal chain gain nothing.
+In a model this halves what honest firms lose to late giants, and a full-size night has 12 sweeps for 15. It is no cure: a search still finds a draw that leaves them 65%, [a wider one wins nearly every draw](#a-later-search-beats-it), and plugs and the seasonal chain gain nothing.
 
 ## The problem
 
@@ -85,3 +85,22 @@ These changed the refill. We tried them while the model's light rounds had a mis
 | Three cycles after the refill | 0.64% | **Plugs then lose 1.9%, for 14.9%.** Too dear, and the low start has ended those plugs. |
 
 **Wrong guesses.** We expected ranks by distance to keep the dropped paths near the imbalance. They made it worse, probably since a slope of ranks needs more rounds. And for some minutes the model's mistake made light rounds look 1.4 times as harmful as full ones. They are 1.08 times.
+
+## A later search beats it
+
+Another model then searched a wider family, against the start that follows the amounts. Three nets of 1,000 colluders with about 70 ties each way left honest firms 80% to 90% in the circuit, in nearly every draw. They won as often before both changes.
+
+We traced one. It is a failure of the second kind. About 3e6 cents stay out of balance, which is nothing to the giants, and more than all ties carry. Each sweep removes a twentieth. The splitting drops nine tenths of the ties' flow, along some twenty honest accounts.
+The refill puts everything back, does not balance, and is thrown away whole.
+
+| Runs under 99%, of 12; the worst | The three nets | A plug of 2,500 with loops |
+|---|--:|--:|
+| As built | 12, 11, 11; 80% | 11; 68% |
+| 5, 6 ‖, as before | 12, 10, 11; 82% | 8; 63% |
+| Drop the largest first, and spill | 12, 10, 11; 80% | 8; 74% |
+| Three cycles after the refill | 12, 9, 11; 80% | 8; 68% |
+| Floods of 200 passes | 12, 11, 11; 81% | 10; 68% |
+| Nothing is put back beside a firm whose flows are four times the imbalance | 11, 10, 11; 80% | 12; 68% |
+
+None mends it, and the plug may win more often with the shorter cycles. The last row leaves a tenth of the imbalance and 98.8% of the honest flow in two traces, so a second splitting after it might keep most. That would double the dearest part of the settlement, and we did not try it.
+Two honest economies that the search found fail as often under either settlement.
