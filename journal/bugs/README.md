@@ -351,6 +351,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 
 ## Tests
 
+- [A killed server's log was written late](a-killed-servers-log-was-written-late.md)
 - [Two fault tests timed out beside thirty other cooperatives](fault-tests-shared-the-machine.md)
 - [Two faults of the simulator's tests failed a third of all draws](simulator-tests-failed-by-the-draw.md)
 - [Two tests raced for a port, and two had been weakened](tests-raced-for-a-port.md)

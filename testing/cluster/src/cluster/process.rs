@@ -1,17 +1,22 @@
 //! One server's process, whoever started it.
 
+use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::thread;
+use std::sync::{LazyLock, Mutex};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use gridlock_server::ServerDir;
 use rustix::process::{Pid, Signal, kill_process};
 
 const POLL: Duration = Duration::from_millis(2);
+
+/// For each process that we have started, the thread that notes its end.
+static REAPERS: LazyLock<Mutex<HashMap<Pid, JoinHandle<io::Result<()>>>>> = LazyLock::new(Mutex::default);
 
 /// How long a server that we start goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +47,12 @@ pub(super) fn start(binary: &Path, role: &str, dir: &Path, lifetime: Lifetime) -
         thread::sleep(POLL);
     }
     // Reap it at once, so that whoever kills it from outside sees it go.
-    thread::spawn(move || {
+    let pid = Pid::from_child(&child);
+    let reaper = thread::spawn(move || {
         let _held_open = child.stdin.take();
         writeln!(log, "the process has ended: {}", child.wait()?)
     });
+    REAPERS.lock().expect("nothing panics under it").insert(pid, reaper);
     Ok(())
 }
 
@@ -75,9 +82,11 @@ pub(super) fn kill(dirs: impl Iterator<Item = PathBuf>) {
     killed.into_iter().for_each(|(pid, dir)| wait_for_end(&dir, pid));
 }
 
-/// Waits until a killed server has let go of its files.
+/// Waits until a killed server has let go of its files, and its `log` has the last line.
 fn wait_for_end(dir: &Path, pid: Pid) {
     while find(dir) == Some(pid) {
         thread::sleep(POLL);
     }
+    let reaper = REAPERS.lock().expect("nothing panics under it").remove(&pid);
+    drop(reaper.map(JoinHandle::join));
 }
