@@ -27,5 +27,6 @@ Its table is proved long enough only up to 2,048 rows. See [the settlement](../.
 - [Cheaper insurance, and one sort](cheaper-insurance.md)
 - [Light rounds of splitting](light-rounds.md)
 - [The refill](the-refill.md)
+- [The other misses](the-other-misses.md)
 
 Code and data: [`cheaper-insurance/`](cheaper-insurance/), [`light-rounds/`](light-rounds/).

@@ -52,6 +52,15 @@ Nights of up to 128 firms have no refill.
 **A fresh search** from late giants, of 640 runs against each settlement, left honest firms under 99% in 19 runs before and in 9 now. The worst were 64% and 65%.
 The options of the model are `light=3 refill=1 abs=24 meangate=24 c1=4 c2=3 rsweeps=4`.
 
+**In the circuit** we rehearsed the four nets that failed most often in the model, with 12 seeds each. Five runs left honest firms under 99% before, at worst 85%, and none does now.
+All of this is with the low start. The start that follows the amounts came later.
+
+## Cost
+
+Counted on a padded `market` of 2,000 firms, a night has 0.6% more gates and 1.5% more trips, for one more mend and settling.
+Beyond 65,536 firms it has three sweeps fewer, and as many mends. By calculation that is about 15e9 gates, or under 1% of a full-size night. Nothing was timed.
+**The splitting itself is as dear as it was.** We found no way to shorten it that keeps its guarantee.
+
 ## What failed
 
 These changed only the splitting, after 5 and 6 sweeps. They are on two coins, and with netting in every round.

@@ -22,6 +22,7 @@ mod sparse;
 mod steps;
 #[path = "../../../graph/tests/common/mod.rs"]
 mod test_graphs;
+mod ties;
 mod validity;
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.

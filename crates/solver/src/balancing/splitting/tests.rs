@@ -222,8 +222,27 @@ fn the_circles_of_a_large_lattice_close_within_the_rounds_of_its_night() {
             flow.extend((0..SIDE).map(|place| ((at(place), at(place + ahead)), 1)));
         }
     }
+    let kept = kept_in_its_night(firms, &flow);
+    assert!(kept > 0.999, "{kept}");
+}
+
+/// Twelve circles pass through all firms, each with eight times the flow of the last. A table that never shrinks keeps all.
+#[test]
+#[should_panic(expected = "known bug: the table overflows")]
+fn the_table_holds_a_tangle_in_which_one_flow_dominates_at_every_firm() {
+    let (firms, mut flow, random) = (2000, Flow::new(), &mut fastrand::Rng::with_seed(3));
+    for cents in (0..12).map(|power| 8i64.pow(power)) {
+        let mut circle = Vec::from_iter(0..firms);
+        random.shuffle(&mut circle);
+        (0..firms).for_each(|i| *flow.entry((circle[i], circle[(i + 1) % firms])).or_default() += cents);
+    }
+    let kept = kept_in_its_night(firms, &flow);
+    assert!(kept > 0.999, "known bug: the table overflows, and keeps {kept}");
+}
+
+/// The share of a flow that is kept in the table that a night of its size has.
+fn kept_in_its_night(firms: usize, flow: &Flow) -> f64 {
     let census = Census { firms, accounts: flow.len() + firms };
     let rows = BalanceSchedule::for_census(census).split_rows(census);
-    let kept = circles(firms, &flow, &rows, 1).iter().sum::<i64>() as f64 / flow.len() as f64;
-    assert!(kept > 0.999, "{kept}");
+    circles(firms, flow, &rows, 1).iter().sum::<i64>() as f64 / flow.values().sum::<i64>() as f64
 }
