@@ -16,3 +16,7 @@
 **Tests.** `a_payment_or_a_note_that_a_list_may_show_already_does_not_settle_the_rest`, `after_a_restore_the_rest_of_a_lost_runs_part_payment_is_named`, and `a_due_bill_in_no_place_is_refused` for the check.
 
 **Cost.** A bill that was paid without the program, and whose entry is newer than the last list, is named as `paid_before` until the next list.
+
+## After a new key
+
+The next 2,000 lives had one more, at seed 200932. Half of an e-invoice was paid, its rest confirmed, and the run with that rest cancelled. A new key believes no cancellation, and reads the statement anew. The old half then settled the confirmed rest, since the guard against that was off for bills that went through `pay`. That exception is deleted. The test is `after_a_new_key_an_old_half_does_not_settle_the_rest_of_a_cancelled_run`.

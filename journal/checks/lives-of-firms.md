@@ -115,15 +115,27 @@ SEEDS=100..200 cargo test -p gridlock-firm --test lives -- --ignored --nocapture
 
 **On release 63808975** the first form of it failed 81 of 100 lives, mostly at a non-member's due bill. With those excused, today's form fails 30 of 60: 12 pay a direct debit that has a pay day, 11 leave a member's due bill unnamed, 5 undo a part payment, and 2 pay too much. Some of the unnamed and overpaid bills come from that release's pooling of credits, where the account's sum may be right.
 
-**On the new rules** it found three faults that are mended: a second computer named non-members' bills by its own older files, an old entry completed a confirmed rest, and [a late statement settled one](../bugs/a-late-statement-settled-a-confirmed-rest.md). Seed 18 shows [a fourth](../bugs/a-setoff-booked-after-a-confirmation.md), which is open. CI plays seeds 30 to 59.
+**On the new rules** it found three faults that are mended: a second computer named non-members' bills by its own older files, an old entry completed a confirmed rest, and [a late statement settled one](../bugs/a-late-statement-settled-a-confirmed-rest.md). Seed 18 shows [a fourth](../bugs/a-setoff-booked-after-a-confirmation.md). CI plays seeds 30 to 59, and those named below.
 
 Then 2,000 fresh lives were played, in eight stretches from seeds 10000, 10500, 11000, 11500, 20000, 20200, 20400 and 20600. **The aim was no failure, and 13 failed.** The final check refused no run.
 
 | Lives | What | |
 |--:|---|---|
-| 9 | A half is paid, its entry is added beside a list, and the rest is not named | [Open](../bugs/the-rest-of-a-half-is-not-named.md) |
+| 9 | A half is paid, its entry is added beside a list, and the rest is not named | [Mended](../bugs/the-rest-of-a-half-is-not-named.md) |
 | 2 | The same after a restore | Likewise |
-| 1 | A setoff is taken off twice | [Open](../bugs/a-setoff-booked-after-a-confirmation.md) |
-| 1 | At seed 20760 a bill of 200.00 is confirmed at 100.00, and a statement then shows 50.00 on account. A bare `confirm` succeeds at 100.00, and a run pays that. | Open, and not traced. A test pins that seed. |
+| 1 | A setoff is taken off twice | [Mended](../bugs/a-setoff-booked-after-a-confirmation.md) |
+| 1 | At seed 20760 a bill of 200.00 is confirmed at 100.00, and a statement then shows 50.00 on account. A bare `confirm` succeeds at 100.00, and a run pays that. | [Mended](../bugs/a-later-payment-hid-one-on-account.md) |
 
 The shares of honest firms were measured again on these rules. All nine figures of the table above are the same to the digit.
+
+### After the mends
+
+Seeds 200000 to 201999 were played on the mended rules, and three failed.
+
+| Seed | What | |
+|--:|---|---|
+| 200932 | After a cancelled run and a new key, the rest of a half is not named | [Mended](../bugs/the-rest-of-a-half-is-not-named.md#after-a-new-key) |
+| 201627 | The final check refuses the repeat of a lost run, whose bill has been paid | [Mended](../bugs/a-lost-runs-figures-outlived-later-files.md) |
+| 201738 | A proposal pays a non-member 152.00. That bill is cancelled and billed anew at 136.80, which the ledger proposes before it has booked the payment. **It is paid again.** | Open. A test pins that seed. |
+
+We had [argued](../offers/what-no-reading-can-tell.md) that nothing tells the last from new trade. Here something did: the firm had added the credit note. But notes of non-members are not kept. A fix would record one that names a number of an earlier transfer, and ask about that payee's next.

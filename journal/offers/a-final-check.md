@@ -42,3 +42,15 @@ It makes one pass over the file, the rows and the record, with hash tables and l
 ## Tests
 
 Its unit tests start from an honest run in each kind of file, and give it false inputs: a changed file, one cent too many by each of nine causes, a bill in two places or in none, and a fault in the last of 20,000 transfers. Every scene that pays passes through it.
+
+## What it first missed
+
+It passed all 13 failures of 2,000 lives. It shared no code with the rules, but it read their conclusions, and only asked that nothing is too much.
+
+| Missed | Since | It now |
+|---|---|---|
+| [A payment on account, paid again](../bugs/a-later-payment-hid-one-on-account.md) | Only a doubt had kept the entry | Counts a sum that no rule reads |
+| [The rest of a half](../bugs/the-rest-of-a-half-is-not-named.md) | It believed "paid", and weighed a transfer against a list that was net of it | Lets nothing settle what a list has open, but a run that left no rest |
+| [A setoff taken off twice](../bugs/a-setoff-booked-after-a-confirmation.md) | It had no lower bound | Refuses a transfer that another reading of a silent list makes short |
+
+Its unit tests plant each of those states. It still believes the rules that an e-invoice is wholly paid, and so passed seed 200932.

@@ -159,5 +159,12 @@ fn campaign_of_payers() {
 
 #[test]
 fn so_do_the_payers_that_once_failed() {
-    search(payers::play, [18, 10_641, 11_117, 20_014, 20_405, 20_410, 20_760]);
+    search(payers::play, [18, 10_641, 11_117, 20_014, 20_405, 20_410, 20_760, 200_932, 201_627]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a non-member's debt under another number and amount is paid again")]
+fn a_non_members_debt_that_is_billed_anew_is_paid_once() {
+    let is_paid_again = payers::play(201_738).faults.iter().any(|it| it.1.starts_with("too much is paid"));
+    assert!(!is_paid_again, "known bug: a non-member's debt under another number and amount is paid again");
 }

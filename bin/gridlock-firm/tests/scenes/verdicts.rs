@@ -600,3 +600,36 @@ fn nor_more_than_the_rest_of_a_part_that_a_run_has_paid() {
     a.confirm_open("8770", 600);
     assert_eq!(run_by(&a, 0), ["8770=600 1=5", ""]);
 }
+
+/// A new key forgets that the run was cancelled, and reads the statement anew.
+#[test]
+fn after_a_new_key_an_old_half_does_not_settle_the_rest_of_a_cancelled_run() {
+    let a = Desk::new();
+    a.issue("8770=1000");
+    write_payment(&a, "inbox/bank.xml", 500, "Invoice 8770");
+    a.run("send inbox");
+    a.confirm_open("8770", 500);
+    a.run(&due_by(&a, 0));
+    a.run("pay --cancel 1");
+    a.replace_key();
+    a.run("recover");
+    a.run("send inbox");
+    let [paid, named] = run_by(&a, 1);
+    assert!(paid.is_empty() && named.starts_with("8770:"), "{paid} {named}");
+}
+
+#[test]
+fn a_lost_run_is_not_repeated_once_another_computers_files_show_it_as_paid() {
+    let a = Desk::new();
+    a.issue("8770=1000");
+    a.run("send inbox");
+    a.night("");
+    let laptop = a.recovered("laptop");
+    let backup = a.cooperative.back_up();
+    laptop.run(&due_by(&a, 0));
+    a.cooperative.restore_from(&backup);
+    a.attempt("status");
+    write_payment(&a, "inbox/bank.xml", 1000, "Invoice 8770");
+    a.run("send inbox");
+    assert_eq!(laptop.error_of(&due_by(&a, 0)), "payment_run_outdated");
+}

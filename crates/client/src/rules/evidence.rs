@@ -335,7 +335,7 @@ fn how_it_closes(sheet: &Sheet, evidence: &Evidence, own: &BTreeSet<Key>, facts:
         let row = &sheet.rows[key];
         let stated = row.exported.map(|it| it.cents).filter(|&it| it > 0).or(row.einvoice.map(|it| it.cents));
         let is_lowered = stated.zip(row.billed()).is_some_and(|(stated, billed)| stated < billed.0);
-        is_lowered && row.paid.is_none() && row.dated.is_none_or(|dated| evidence.day <= Some(dated))
+        is_lowered && row.dated.is_none_or(|dated| evidence.day <= Some(dated))
     };
     match evidence.kind {
         EvidenceKind::Note => Closed::Credited { is_whole: billed > 0 && evidence.cents >= Some(billed) },

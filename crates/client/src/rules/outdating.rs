@@ -5,8 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::{Closed, Credited, Doubt, Facts, Key, Row, Sheet};
 
 /// What the files say of one bill.
-#[derive(Default)]
-struct Standing {
+pub(super) struct Standing {
     /// Its line less its own credit, if they have either.
     cents: Option<i128>,
     /// With its [credit note](Row::credited), which any further evidence ends.
@@ -26,22 +25,27 @@ impl Standing {
 impl Sheet {
     /// Ends each figure that `read` may have made too high. It is then worked out anew, as for a first `pay`.
     pub(super) fn outdating_figures<T>(&mut self, facts: &Facts, read: impl FnOnce(&mut Self) -> T) -> T {
-        let mut earlier = self.standings(facts);
+        let earlier = self.standings(facts);
         let outcome = read(self);
+        self.outdate_figures(earlier, facts);
+        self.ask_about_the_rests(facts);
+        outcome
+    }
+
+    /// Of those that were given beside the `earlier` standings.
+    pub(super) fn outdate_figures(&mut self, mut earlier: HashMap<Key, Standing>, facts: &Facts) {
         for (key, now) in self.standings(facts) {
-            let before = earlier.remove(&key).unwrap_or_default();
+            let Some(before) = earlier.remove(&key) else { continue };
             let Some(paid) = self.rows.get_mut(&key).and_then(|row| row.paid.as_mut()) else { continue };
             if let Some(figure) = paid.figure.take_if(|it| now.has_fallen_below(it.cents, &before)) {
                 paid.outdated_cents = paid.outdated_cents.into_iter().chain([figure.cents]).min();
             }
             paid.figure.take_if(|_| !now.doubts.is_subset(&before.doubts));
         }
-        self.ask_about_the_rests(facts);
-        outcome
     }
 
     /// Of the bills that have a figure above 0.
-    fn standings(&self, facts: &Facts) -> HashMap<Key, Standing> {
+    pub(super) fn standings(&self, facts: &Facts) -> HashMap<Key, Standing> {
         let standing = |(key, row): (&Key, &Row)| {
             row.paid?.figure.filter(|it| it.cents > 0)?;
             let line = row.line(key, facts).filter(|_| row.is_in_files());
