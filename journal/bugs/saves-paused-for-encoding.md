@@ -21,6 +21,9 @@
 | A publication | 0.8 s | 0.5 s | 5 s | 2 s |
 
 **What is left** of a close and a publication is no encoding. They visit every kept book, to divide the room and to end retention.
+[A patch](a-close-skips-ended-books.patch) that spares five of a close's six passes over them still took 4 s, once on a busy machine, so we left it out. The next step is a profile.
+
+**Beside 0.3.0.** Four servers of that release and three of this one took 29,270 books from firms of that release. All seven stored snapshots of 4.3, 6.2 and 7.0 MB, of the same sizes after the same blocks.
 
 **A bug of the fix,** which a model found in review: a new key is now confirmed before its point is encoded, so a backup that was made at once could have passed for the newest.
 A server that is encoding a point now names one that nobody has, and the backup tries again.
