@@ -33,4 +33,4 @@ The worst plan that a search found added 24% to a later night in the model, and 
 - [A narrow circuit goes before the saving of books](a-narrow-circuit-goes-first.md)
 - [A starved member gives way](a-starved-member-gives-way.md)
 
-Code and data: [`no-pace-without-the-honest-five.patch`](no-pace-without-the-honest-five.patch).
+Code and data: [`no-pace-without-the-honest-five.patch`](no-pace-without-the-honest-five.patch), [`a-starved-member-gives-way.patch`](a-starved-member-gives-way.patch).

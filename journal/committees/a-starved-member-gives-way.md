@@ -59,3 +59,18 @@ Two who asked at the same checkpoint took two changes in the simulator, since th
 ## Trials
 
 `testing/simulator/src/starved_hosts.rs` plays nights of some minutes in simulated time, and `crates/rules/src/run/tests/giving_way.rs` checks the foreseen successor against the log after 500 random histories.
+
+Seven real servers cleared a `market` of 700 firms in the development profile, on three cores of a busy machine ([the script](a-starved-member-gives-way.patch), with `FIRMS=700 ONSET=5`).
+One member had a core to itself, and six busy loops came to it after 6 s. The build without the rule differed in one line. Every night cleared the cents of its rehearsal.
+
+| | Seconds until the result, in two nights | Changes of committee |
+|---|--:|---|
+| No loops | 161 and 105 | None |
+| One member is starved, without the rule | 291 and 293 | None |
+| **The same with the rule** | **170 and 143** | One, 31 s after the loops came |
+| Two loops on each of the three cores, once | 229 | None |
+
+Other work on those cores came and went, as the first row shows. With 2,000 firms the member gave way after 39 and 40 s. With 3,000, the log's older rule named it after 84 s.
+These are waits behind other programs. Stolen time was played only in the simulator.
+
+Another model has read the rule and the argument, and accepted them. The slack for distance came after that reading.
