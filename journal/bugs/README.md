@@ -650,3 +650,4 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [The rest of a half-paid bill is not named](the-rest-of-a-half-is-not-named.md)
 - [Saves paused while the state was encoded](saves-paused-for-encoding.md)
 - [The second stand-by was not awaited](the-second-stand-by-was-not-awaited.md)
+- [A seasonal chain of small debts cleared almost nothing](a-seasonal-chain-cleared-almost-nothing.md)

@@ -18,6 +18,7 @@ mod plugs;
 mod quality;
 mod shapes;
 mod shortfalls;
+mod slopes;
 mod sparse;
 mod steps;
 #[path = "../../../graph/tests/common/mod.rs"]
