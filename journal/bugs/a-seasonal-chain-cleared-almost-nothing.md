@@ -6,7 +6,7 @@
 
 **Cause.** The flows started above what could circulate. The lean stretches filled before the prices sloped, and drained too slowly.
 
-**Fix.** [Each flow starts by its own amount](../interior-point/a-start-that-follows-the-amounts.md), and has more steps to grow. That page has every trial, the cost, and two rarer losses that the fix has let in.
+**Fix.** [Each flow starts by its own amount](../interior-point/a-start-that-follows-the-amounts.md), and has more steps to grow. That page has every trial, the cost, and the losses that the fix has let in.
 
 **Tests.** `plugs::so_is_one_of_small_debts` was the known bug. Its neighbours have other scales, and a chain of 8,000.
 

@@ -1,7 +1,7 @@
 # A start that follows the amounts
 
 10 January 2027. A model did this work. It follows [a low start](a-low-start.md), which is "before" here.
-**It cures the seasonal chain up to about 10,000 firms. It is no cure by construction: [a wider search](#what-still-wins) found other losses within minutes, and two of them are new.**
+**It cures the seasonal chain up to about 10,000 firms. It is no cure by construction: [a wider search](#what-still-wins) found other losses within minutes, and some of them are new.**
 
 **The problem.** An honest seasonal chain of small debts cleared almost nothing. The notes said that longer chains were safe, which was wrong: they had only been tried with large debts.
 In [the model](following-start-model.patch), with lean months of 2 cents to 3 million euros, these runs cleared under 99%.
@@ -119,8 +119,19 @@ Another model then searched a wider family, of eight shapes and 33 parameters, a
 | An honest net of 128 with a trough, whose schedule is unchanged | 6; 0% | The same |
 | 88 colluders beside 40 firms, likewise | 5; 48.8% | The same |
 
-A search finds the faults of the constants that it is aimed at. So we also compared unselected draws of that family, in the model. Of 486 honest ones of 2,000 and 3,000 firms, 3 now clear under 99.9%, and 11 before.
-The searcher's own 1,132 honest draws lost over 1% twice, and before five times. But at 500 firms 5 of 240 lost over 1e-5, for 1. Of its 1,600 attacks one won, and before none. So the change stays.
+A search finds the faults of the constants that it is aimed at. So we also compared unselected draws of that family, in the model. Of 486 honest ones of 2,000 and 3,000 firms, 3 now clear under 99.9%, and 11 before. The worst cleared 19%, and before nothing.
+The searcher's own 1,132 honest draws lost over 1% twice, and before five times. But at 500 firms 5 of 240 lost over 1e-5, for 1. Of its 1,600 attacks one won, and before none.
+
+| Searches of equal length, in the model: runs that fail; worst share | Now | Before |
+|---|--:|--:|
+| Honest nets of 2,000 | 499 of 1,627; 69% | 516 of 1,208; 0% |
+| Of 3,000 | 370 of 1,002; 44% | 233 of 755; 0% |
+| 1,000 colluders | 11 of 1,320; 91% | 10 of 1,200; 93% |
+| 2,500 colluders | **252 of 800; 58%** | 0 of 800 |
+| `search.py` from a plug of 2,500; of 6,000, in its last round | **42%; 62%. 61%; 60%** | 4%; 86%. 12%; 76% |
+
+**So it is a trade: large nights are safer for honest economies, and easier for thousands of colluders with giants near the cap.** We kept it, since an honest night's loss needs no attacker.
+Our own `search.py`, of five rounds from all three starts, had won none of 1,200 runs at 1,000 colluders and none of 1,200 at 2,500. Five rounds were too few.
 
 **The chain of giants is lost by the repeats.** Of 31 changed constants only that one loses it by itself. Its flows grow a millionfold while the fourth step is repeated, and its prices then run away. We tried to spread those steps over the curves instead.
 
