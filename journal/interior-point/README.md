@@ -40,5 +40,6 @@ No share of the optimum is guaranteed. See [where it is weak](../../docs/descent
 - [Rulers and wavy nets](rulers-and-wavy-nets.md)
 - [A low start](a-low-start.md)
 - [A start that follows the amounts](a-start-that-follows-the-amounts.md)
+- [A search against the following start](a-search-against-the-following-start.md)
 
 Code and data: [`calmer-model.patch`](calmer-model.patch), [`fewer-steps-model.patch`](fewer-steps-model.patch), [`half-a-number-a-stop.patch`](half-a-number-a-stop.patch), [`interior-point-model/`](interior-point-model/), [`ledger-of-gates.patch`](ledger-of-gates.patch), [`low-start-model.patch`](low-start-model.patch), [`rulers-model.patch`](rulers-model.patch).
