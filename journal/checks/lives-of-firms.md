@@ -139,3 +139,5 @@ Seeds 200000 to 201999 were played on the mended rules, and three failed.
 | 201738 | A proposal pays a non-member 152.00. That bill is cancelled and billed anew at 136.80, which the ledger proposes before it has booked the payment. **It is paid again.** | Open. A test pins that seed. |
 
 We had [argued](../offers/what-no-reading-can-tell.md) that nothing tells the last from new trade. Here something did: the firm had added the credit note. But notes of non-members are not kept. A fix would record one that names a number of an earlier transfer, and ask about that payee's next.
+
+With the other two mended, seeds 300000 to 301999 were played, and none failed. That does not show the third gone: it came once in these 4,000. Of the shares only one was measured again, the worst: `confirm --all` at seed 1 still clears 54.2%.
