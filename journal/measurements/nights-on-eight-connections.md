@@ -19,7 +19,7 @@ Idle round trips took 1 to 2.5 ms. Hosts were shared, and traffic went through t
 | **The limit of the bytes,** at the mean of those, in minutes | 26 | 20 |
 | Of the processors: the cores in use, tunnels included, over eight | 22 | 21 |
 | Of the trips, at 1 ms each | 3 | 3 |
-| Equals its rehearsal, and OR-Tools' optimum to the cent | Yes | JUDGED |
+| Equals its rehearsal, and OR-Tools' optimum to the cent | Yes | Yes |
 
 Bare TCP ran among the first five machines before, and among the last committee afterwards. The second night has the [start that follows the amounts](../interior-point/a-start-that-follows-the-amounts.md), with 6% more gates in its descent, and the remaining changes to the join and the workers.
 Afterwards one constant of the descent's samples moved by a hundredth, and six workers carry a shuffle's tags for four.
