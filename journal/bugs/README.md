@@ -343,7 +343,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A comb beside groups of giants takes much of a later night's clearing](a-comb-beside-giants.md)
 - [Long circles and giant circles are missed](long-and-giant-circles.md) (partly open)
 - [The search for prices loosened the auditor's bound](the-search-loosened-the-bound.md) (partly open)
-- [A long circle was never certified](long-circles-were-never-certified.md) (partly open)
+- [A long circle was never certified](long-circles-were-never-certified.md) (open)
 - [Pivots on whole accounts could clear less than pair netting](pivots-broke-the-floor.md)
 - [A night that lost much counts as settled](settled-but-short.md)
 - [A rehearsal was called settled without a bound](settled-without-a-bound.md)

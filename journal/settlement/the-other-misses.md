@@ -11,9 +11,9 @@
 | Lattices of cents lost 1.2e-4 | Circuit, with the refill and the low start: eight cubes of 13,824 firms lose under 1e-5. | Equal debts have many optima. [Perturbed gains](../interior-point/perturbed-gains.md) mended that. | Passes |
 | Long circles of tiny debts go the wrong way | Circuit: not seen in 46 draws of two chains of 2,000 to 12,000 debts. One lost a cent. | By calculation the perturbations add up to a whole debt in 4% to 24% of those draws, so we expected four or five. We do not know why none did. | One with larger debts passes. |
 | The splitting overflows | Circuit: twelve circles through 2,000 firms, each with eight times the flow of the last, keep **37%**. A table that never shrinks keeps all. | Each round cuts the small arcs into the one giant's path, so they climb together and meet late. We infer that. The refill now puts all of it back if the imbalance is small and the last cycle balances. | Expected to fail |
-| `until-optimal` gives up on long chains | [Mended in part](../bugs/long-circles-were-never-certified.md) | Levels were cut to 12 bits, and a wrong level moves one firm in a pass. | One passes, and one is expected to fail. |
+| `until-optimal` gives up on long chains | [Open, with a fix at hand](../bugs/long-circles-were-never-certified.md) | Levels were cut to 12 bits, and a wrong level moves one firm in a pass. | Two are expected to fail. |
 | Colluders force pair netting, and read a bit | Circuit, with the refill and the low start: a wide ring of 20,000 still does both. | Below | Both are expected to fail. |
-| The auditor's bound is loose | [Mended in part](../bugs/the-search-loosened-the-bound.md) | The search spoiled the descent's prices. | Passes |
+| The auditor's bound is loose | [Open, with a fix at hand](../bugs/the-search-loosened-the-bound.md) | The search spoiled the descent's prices. | Passes |
 
 ## Why the floor's choice stays
 

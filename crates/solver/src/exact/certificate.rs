@@ -9,6 +9,9 @@ use gridlock_graph::Graph;
 use super::relaxation::{labels, tension};
 use crate::labels::Direction;
 
+/// Levels are kept to this many bits, sign included.
+pub const LEVEL_BITS: usize = 12;
+
 /// Mends a guess at the levels by Bellman-Ford passes, and returns whether they then prove `flow`
 /// optimal, provided that it is valid.
 pub fn certify(

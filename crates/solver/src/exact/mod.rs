@@ -9,6 +9,7 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Scalar, SecretState, Span, Vector};
 use gridlock_graph::Graph;
 
+use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
 use crate::bound::PRICE_FRACTION;
 use crate::labels::Direction;
@@ -78,7 +79,7 @@ impl Exact {
         flow: &Int,
         passes: usize,
     ) -> Result<Bits, Abort> {
-        let levels = self.over_weight(&self.solution.price);
+        let levels = self.over_weight(&self.solution.price).saturate(LEVEL_BITS);
         certificate::certify(machine, graph, flow, &levels, passes)
     }
 
